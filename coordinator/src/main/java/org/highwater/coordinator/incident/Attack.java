@@ -67,38 +67,11 @@ record Attack(Target target, List<Sighting> direct, List<Sighting> indirect) {
         .max(Comparator.comparingDouble(Sighting::estimate));
   }
 
-  /**
-   * The most that it can add to a wider key. If no answer bounds that, it may be the cause of any
-   * alert that began with it, and of no other.
-   */
+  /** The most of a wider key's traffic that it explains. */
   double mostOf(Sighting wide) {
-    double most =
-        sizeBeside(wide)
-            .map(Sighting::upper)
-            .orElseGet(
-                () ->
-                    totals().stream()
-                        .mapToDouble(
-                            own ->
-                                wide.mostFrom(
-                                    own.query().measure().kind(),
-                                    own.upper(),
-                                    own.query().windowEpochs()))
-                        .min()
-                        .orElseThrow());
-    return Double.isFinite(most) || beganWith(wide) ? most : 0;
-  }
-
-  /** Either alert may take a whole window to fire, and one that has not fired may yet do so. */
-  private boolean beganWith(Sighting wide) {
-    OptionalLong own = directAlerts().mapToLong(IncidentAlert::getSinceEpoch).min();
-    int slack =
-        Math.max(
-            wide.query().windowEpochs(),
-            direct.stream().mapToInt(one -> one.query().windowEpochs()).max().orElseThrow());
-    return own.isEmpty()
-        || wide.alerts().stream()
-            .allMatch(alert -> Math.abs(alert.getSinceEpoch() - own.getAsLong()) <= slack);
+    return sizeBeside(wide)
+        .map(Sighting::upper)
+        .orElseGet(() -> wide.mostExplainedBy(totals().stream().map(Sighting::bound)));
   }
 
   Stream<IncidentAlert> directAlerts() {

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.highwater.core.query.Measure;
 import org.highwater.state.message.Incident;
 import org.highwater.state.message.IncidentAlert;
 
@@ -136,12 +135,7 @@ final class IncidentTracker {
     private boolean hasOutgrownItsCause(Sighting wide) {
       return wide.alerts().stream()
           .flatMap(alert -> Stream.ofNullable(byIndirectAlert.get(KnownAlerts.Name.of(alert))))
-          .flatMap(cause -> cause.record.getSeriesList().stream())
-          .filter(series -> !series.getPeak().getPartial())
-          .mapToDouble(
-              series ->
-                  wide.mostFrom(
-                      Measure.Kind.valueOf(series.getMeasure()), series.getPeak().getUpper(), 1))
+          .mapToDouble(cause -> wide.mostExplainedBy(cause.peaks()))
           .anyMatch(most -> wide.lower() - most >= wide.threshold());
     }
 

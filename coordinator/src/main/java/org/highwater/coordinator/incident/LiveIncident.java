@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.highwater.core.query.Measure;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Amount;
 import org.highwater.state.message.Incident;
@@ -57,6 +59,15 @@ final class LiveIncident {
 
   boolean isOpen() {
     return record.getClosedEpoch() == 0;
+  }
+
+  /** The most that its alerts' keys have had in one epoch, in each measure. */
+  Stream<Sighting.Bound> peaks() {
+    return record.getSeriesList().stream()
+        .map(
+            series ->
+                new Sighting.Bound(
+                    Measure.Kind.valueOf(series.getMeasure()), series.getPeak().getUpper(), 1));
   }
 
   void add(Attack attack, long epoch, KnownAlerts known) {

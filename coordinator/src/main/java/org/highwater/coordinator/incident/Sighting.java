@@ -28,6 +28,9 @@ record Sighting(
     double upper,
     double threshold,
     List<IncidentAlert> alerts) {
+  /** An upper bound of some traffic, over so many epochs. */
+  record Bound(Measure.Kind kind, double upper, int epochs) {}
+
   /**
    * The Internet's MTU. A flood of larger packets may get a second incident for its prefix, which
    * does less harm than a large attack that gets none.
@@ -89,21 +92,31 @@ record Sighting(
         && query.windowEpochs() == other.query.windowEpochs();
   }
 
+  Bound bound() {
+    return new Bound(query.measure().kind(), upper, query.windowEpochs());
+  }
+
   /**
-   * The most that other traffic can add to this sighting, in this one's unit and window. It is
-   * infinite if that traffic is a distinct count, which says nothing about a volume.
-   *
-   * @param amount an upper bound of that traffic, over so many epochs. It is taken to have gone on
-   *     at that rate for the rest of a longer window
+   * The most of this sighting, in its own unit and window, that traffic within all these bounds
+   * explains. A distinct count says nothing about a volume, so by itself it explains none.
    */
-  double mostFrom(Measure.Kind kind, double amount, int epochs) {
-    double inWindow = amount * Math.max(1, (double) query.windowEpochs() / epochs);
+  double mostExplainedBy(Stream<Bound> bounds) {
+    return bounds
+        .filter(bound -> bound.kind() != Measure.Kind.DISTINCT || query.measure().isDistinct())
+        .mapToDouble(this::mostFrom)
+        .min()
+        .orElse(0);
+  }
+
+  /** The other traffic is taken to have gone on at its rate for the rest of a longer window. */
+  private double mostFrom(Bound other) {
+    double inWindow = other.upper() * Math.max(1, (double) query.windowEpochs() / other.epochs());
     boolean countsBytes = query.measure().kind() == Measure.Kind.BYTES;
     // A packet brings at most one distinct value.
-    return switch (kind) {
+    return switch (other.kind()) {
       case BYTES -> countsBytes ? inWindow : inWindow / SMALLEST_PACKET_BYTES;
       case PACKETS -> countsBytes ? inWindow * LARGEST_PACKET_BYTES : inWindow;
-      case DISTINCT -> Double.POSITIVE_INFINITY;
+      case DISTINCT -> inWindow;
     };
   }
 

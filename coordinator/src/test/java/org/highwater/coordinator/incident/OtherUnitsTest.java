@@ -18,6 +18,9 @@ class OtherUnitsTest {
   private static final String PREFIX = "32.1.0.0/20";
   private static final double GBPS = 6.25e8;
 
+  private final IncidentTracker tracker = new IncidentTracker(List.of(), 0);
+  private final KnownAlerts known = new KnownAlerts();
+
   @ParameterizedTest
   @CsvSource({
     // 2 Mpps can be 24 Gbps at most.
@@ -27,7 +30,8 @@ class OtherUnitsTest {
     "SUM(bytes) > 1000 OVER 1m, 7.5e9, 100, 400, 2",
     "SUM(bytes) > 1000 OVER 1m, 3e11, 100, 400, 1",
     "COUNT(DISTINCT src_ip) > 1000, 5000, 88, 400, 2",
-    "COUNT(DISTINCT src_ip) > 1000, 5000, 99, 400, 1"
+    "COUNT(DISTINCT src_ip) > 1000, 5000, 99, 400, 2",
+    "COUNT(DISTINCT src_ip) > 1000, 5000, 100, 400, 2"
   })
   void aPrefixHasItsOwnIncidentUnlessItsHostMayExplainIt(
       String hostsRule, double amount, long hostSince, double prefixGbps, int attacks) {
@@ -39,22 +43,62 @@ class OtherUnitsTest {
   }
 
   @Test
-  void aWindowThatAHostFirstExplainedGetsAnIncidentOnceItOutgrowsThat() {
-    IncidentTracker tracker = new IncidentTracker(List.of(), 0);
-    KnownAlerts known = new KnownAlerts();
+  void anAttackThatBeginsWithADistinctCountInsideItHasItsOwnPeakAndFollowUps() {
+    accept(
+        100,
+        sighting(1, "dst_ip HAVING COUNT(DISTINCT src_ip) > 1000", HOST + "/32", 5000, 100),
+        sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps", PREFIX, 400 * GBPS, 100));
+    FollowUpSchedule.update(tracker.incidents(), 100);
+
+    assertThat(tracker.incidents())
+        .map(incident -> incident.record)
+        .filteredOn(record -> record.getTargetValues(0).equals(PREFIX))
+        .singleElement()
+        .satisfies(
+            record -> {
+              assertThat(record.getSeries(0).getPeak().getEstimate()).isEqualTo(400 * GBPS);
+              assertThat(record.getLeadQuery()).isEqualTo(2);
+              assertThat(record.getRound().getRunning()).isTrue();
+            });
+  }
+
+  @Test
+  void aHostsDistinctCountExplainsThatOfItsPrefixOverALongerWindow() {
+    String sources = " HAVING COUNT(DISTINCT src_ip) > 1000";
+    accept(
+        100,
+        sighting(1, "dst_ip" + sources, HOST + "/32", 5000, 100),
+        sighting(2, "dst_ip/24" + sources + " OVER 1m", "32.1.0.0/24", 50_000, 100));
+    assertThat(tracker.incidents()).hasSize(1);
+  }
+
+  /** At first the prefix's lower bound is below what its threshold and the host add up to. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "dst_ip HAVING packets > 1000; 1e7; 50",
+        "dst_ip, proto HAVING packets > 1000; 1e7; 50",
+        "dst_ip HAVING COUNT(DISTINCT src_ip) > 1000; 5000; 39"
+      })
+  void aWindowThatAHostFirstExplainedGetsAnIncidentOnceItOutgrowsThat(
+      String hostsRule, double amount, double firstGbps) {
+    for (int step = 0; step < 2; step++) {
+      double bytes = 12 * GBPS * (step == 0 ? firstGbps : 100);
+      accept(
+          100 + step,
+          sighting(1, hostsRule, HOST + "/32", amount, 90),
+          sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps OVER 1m", PREFIX, bytes, 100));
+      assertThat(tracker.incidents()).hasSize(1 + step);
+    }
+  }
+
+  private void accept(long epoch, Sighting... all) {
     for (int rule = 1; rule <= 2; rule++) {
       AlertRule saved = AlertRule.newBuilder().setNumber(rule).build();
       known.add(saved, "", AlertProgress.getDefaultInstance(), List.of());
     }
-    for (int step = 0; step < 2; step++) {
-      double bytes = 12 * GBPS * (step == 0 ? 50 : 100);
-      List<Sighting> both =
-          List.of(
-              sighting(1, "dst_ip HAVING packets > 1000", HOST + "/32", 1e7, 90),
-              sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps OVER 1m", PREFIX, bytes, 100));
-      tracker.accept(100 + step, AttackGrouping.of(both, (list, label, prefix) -> false), known);
-      assertThat(tracker.incidents()).hasSize(1 + step);
-    }
+    tracker.accept(epoch, AttackGrouping.of(List.of(all), (list, label, prefix) -> false), known);
   }
 
   private static Sighting sighting(long rule, String text, String key, double amount, long since) {
@@ -65,7 +109,7 @@ class OtherUnitsTest {
     return new Sighting(
         rule,
         query,
-        Target.of(query, List.of(key)),
+        Target.of(query, List.<Object>of(key, 6).subList(0, query.key().size())),
         amount,
         amount,
         amount,
