@@ -137,8 +137,8 @@ public final class AlertCommand {
               new Column("FOR", "for_epochs", seconds, true),
               new Column("HOLD-DOWN", "hold_down_epochs", seconds, true),
               Column.number("FIRING", "firing"),
-              Column.number("QUEUED", "queued"),
               Column.text("TROUBLE", "trouble"),
+              Column.number("QUEUED", "queued"),
               Column.text("UNSAFE", "unsafe")));
       return 0;
     }

@@ -161,8 +161,8 @@ final class DestinationCommand {
               Column.text("KIND", "kind"),
               Column.text("URL", "url"),
               Column.yesOrNo("TOKEN", "has_bearer_token"),
-              Column.yesOrNo("PASSWORD", "has_basic_password"),
-              Column.yesOrNo("IN THE CLEAR", "secret_in_the_clear")));
+              Column.yesOrNo("IN THE CLEAR", "secret_in_the_clear"),
+              Column.yesOrNo("PASSWORD", "has_basic_password")));
       return 0;
     }
   }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
@@ -84,6 +86,11 @@ public final class IncidentCommand {
                         "value",
                         (incident.at("/peak/upper").isNull() ? "at least " : "")
                             + IncidentReport.figure(incident.path("peak"), "value")));
+        columns.add(Column.text("ROUTES", "route_states"));
+        for (JsonNode incident : incidents) {
+          Stream<String> states = incident.path("route_states").valueStream().map(JsonNode::asText);
+          ((ObjectNode) incident).put("route_states", states.collect(Collectors.joining(", ")));
+        }
       } else {
         columns.add(Column.text("UNIT", "peak/unit"));
       }

@@ -1164,7 +1164,7 @@ components:
         seconds: {type: integer}
         peak: {$ref: "#/components/schemas/Rate"}
         vector: {type: string, description: "For a person, as in udp from port 123. Empty if unknown."}
-        mitigated: {type: boolean, description: Whether route_states has announced.}
+        mitigated: {type: boolean, description: "For an open incident, whether a route is announced now. For an ended one, whether a route ever was."}
         route_states:
           type: array
           description: The states of its routes now, or for an ended incident from when it was last seen.

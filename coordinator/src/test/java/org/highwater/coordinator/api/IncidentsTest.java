@@ -6,6 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
 import org.highwater.state.message.Amount;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Incident;
@@ -13,6 +17,7 @@ import org.highwater.state.message.IncidentAlert;
 import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.IncidentSeries;
 import org.highwater.state.message.RecordIncidents;
+import org.highwater.state.model.AdmissionCodec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,9 +88,14 @@ class IncidentsTest extends TwoNodes {
 
   /** The attack was last seen at 2,550 s. */
   @ParameterizedTest
-  @CsvSource({"0, 0, true", "0, 2600, false", "530, 2600, true", "530, 2520, false"})
-  void anIncidentIsMitigatedOnlyIfARouteStandsNowOrStoodAtItsEnd(
-      long closedEpoch, long untilSeconds, boolean mitigated) {
+  @CsvSource({
+    "0, 0, true, true",
+    "0, 2600, false, false",
+    "530, 2600, true, true",
+    "530, 2520, false, true"
+  })
+  void routeStatesAreThoseOfNowOrOfTheEndAndAnEndedIncidentRemembersThatItWasMitigated(
+      long closedEpoch, long untilSeconds, boolean announced, boolean mitigated) {
     IncidentRoute.Builder route =
         IncidentRoute.newBuilder().setFromMs(2_501_000).setUntilMs(1000 * untilSeconds);
     RecordIncidents.Builder one =
@@ -95,8 +105,34 @@ class IncidentsTest extends TwoNodes {
     a.log()
         .append(Command.newBuilder().setRecordIncidents(one).build().toByteArray(), Duration.ZERO)
         .join();
-    assertThat(b.get("/v1/incidents/i-5").json().path("mitigated").asBoolean())
-        .isEqualTo(mitigated);
+    JsonNode incident = b.get("/v1/incidents/i-5").json();
+    assertThat(incident.path("route_states").toString())
+        .isEqualTo(announced ? "[\"announced\"]" : "[]");
+    assertThat(incident.path("mitigated").asBoolean()).isEqualTo(mitigated);
+  }
+
+  @Test
+  void aRuleOnAFollowUpIsRefusedSinceItWouldEndWithTheIncident() {
+    a.send(
+        Node.ADMIN,
+        "PUT",
+        "/v1/alerts/destinations/noc",
+        "{\"kind\": \"webhook\", \"url\": \"" + Node.NEIGHBOUR + "\"}");
+    Query query = QueryText.parse("SELECT proto HAVING bytes > 5% WITHIN 20%");
+    Verdict verdict =
+        a.backend.admission().assessFollowUp(query, Cost.NONE, a.backend.state().catalog());
+    Command.Builder followUp =
+        Command.newBuilder()
+            .setTimestampMs(fleet.nowMs)
+            .setFollowUp(
+                AdmissionCodec.submit(query, (Verdict.Admitted) verdict, "key", 0).getSubmit());
+    a.log().append(followUp.build().toByteArray(), Duration.ZERO).join();
+
+    String rule = "{\"query\": \"q-1\", \"destination\": \"noc\"}";
+    Node.Response refusal = b.send(Node.ADMIN, "POST", "/v1/alerts/rules", rule);
+    assertThat(refusal.status()).isEqualTo(409);
+    assertThat(refusal.text("detail")).contains("q-1 is an incident's follow-up");
+    assertThat(a.get("/v1/alerts/rules").json().path("rules")).isEmpty();
   }
 
   @Test

@@ -76,6 +76,13 @@ final class Alerts {
             "hold_down_epochs",
             "succeeds");
     StoredQuery query = Queries.find(backend, body.text("query"));
+    if (query.isFollowUp()) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          QueryIds.of(query.number())
+              + " is an incident's follow-up, which ends within minutes and would take the rule"
+              + " with it; submit its text as a query of your own, and add the rule to that");
+    }
     AlertRule.Builder rule =
         AlertRule.newBuilder()
             .setDestination(body.text("destination"))

@@ -50,7 +50,9 @@ final class IncidentViews {
                 (Epochs.closeMs(incident.getLastEpoch()) - Epochs.startMs(incident.getFirstEpoch()))
                     / 1000)
             .put("vector", vectorOf(incident))
-            .put("mitigated", states.contains(RouteReport.State.ANNOUNCED))
+            .put(
+                "mitigated",
+                isOpen ? states.contains(RouteReport.State.ANNOUNCED) : wasEverAnnounced(incident))
             .put("missing_switches", MissingSwitches.mostIn(incident));
     states.stream().map(IncidentViews::nameOf).forEach(json.putArray("route_states")::add);
     ObjectNode target = json.putObject("target");
@@ -107,6 +109,11 @@ final class IncidentViews {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  private static boolean wasEverAnnounced(Incident incident) {
+    return incident.getRoutesList().stream()
+        .anyMatch(route -> route.getState() == RouteReport.State.ANNOUNCED);
   }
 
   private static String titleOf(Incident incident) {
