@@ -3,6 +3,8 @@
 **Outcome.** Clients record all that they send and read while real processes fail, and a checker holds the record against each promise afterwards. It was written without reading the system, and it catches all eight planted defects.
 Cuts are made with network namespaces, so the product does not know that it is being tested.
 
+It later became [the only checker](one-checker.md).
+
 The parts:
 
 1. [The checker](#the-checker)

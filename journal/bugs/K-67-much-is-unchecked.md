@@ -21,8 +21,8 @@ The checks were never written, or need files or cores that the build lacks.
 
 ## Fix
 
-`lab chaos --kinds power-cut` takes the unsynced writes from every coordinator's ext4 volume, and found [L-801](L-801-copied-files-are-never-synced.md). It needs loop devices, so `lab/promises/check` runs it and the build does not.
-`RolesIT.switchesThatArePlacedByHashMoveAtNoCost` has 24 switches with hashed homes. The other rows stand.
+`lab chaos --kinds power-cut` takes the unsynced writes from every coordinator's ext4 volume, and found [L-801](L-801-copied-files-are-never-synced.md). It needs loop devices, so `lab/campaign` runs it and the build does not.
+`RolesIT.switchesThatArePlacedByHashMoveAtNoCost` has 24 switches with hashed homes. Every `lab chaos` run now [edits a query](../one-checker.md), as the simulation's `CHANGES` does. The other rows stand.
 
 ## Test
 
