@@ -329,6 +329,19 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   @Test
+  void peaksThatUseAnotherQuerysRoomAreEachInTheScrapeOnce() {
+    a.send(Node.ADMIN, "POST", "/v1/queries", Node.QUERY.replace("big", "other"));
+    a.publish(
+        List.of(Samples.answer(1, first, 0, "0-15", 90), Samples.answer(2, first, 0, "0-15", 0)));
+
+    assertThat(a.get("/v1/answers/metrics?top=80&max_keys=60").raw().body().lines())
+        .contains("highwater_answer_peaks_crowded_out{query=\"q-1\",name=\"big\"} 20.0")
+        .filteredOn(line -> line.startsWith("highwater_key_peak_bps"))
+        .hasSize(60)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void aSampledRouterThatLacksAFieldIsSaidToLackItAndNotJustToSample() throws IOException {
     fleet.samplingRate = 1_024;
     lackingFields = UnknownFields.TCP_FLAGS;

@@ -3,9 +3,12 @@ package org.highwater.coordinator.api.endpoint;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -54,9 +57,17 @@ final class AnswerMetrics {
    *
    * @param query under its public name
    * @param largest the first keys of its current answer
-   * @param wanted how many keys it has, as far as that is known before they are read
+   * @param peaks as many as an even part of the room holds
    */
-  private record Claim(Query query, Answer head, Listing largest, int wanted) {}
+  private record Claim(Query query, Answer head, Listing largest, Peaks peaks) {
+    int keyCount() {
+      return largest.keyCount();
+    }
+
+    int leastPeakCount() {
+      return peaks.leastKeyCount();
+    }
+  }
 
   private interface KeyWriter {
     /** Returns how many keys it added, which it stops doing when the text has its full size. */
@@ -131,70 +142,81 @@ final class AnswerMetrics {
             .toList();
     RecentKeys.Minute minute = recent.lastMinute();
     int evenPart = Math.min(top, room / Math.max(1, wanted.size()));
-    List<Claim> keys = new ArrayList<>();
-    List<Claim> peaks = new ArrayList<>();
+    List<Claim> claims = new ArrayList<>();
     for (Current one : wanted) {
       Answer head = one.head();
       Query query = one.query().query().withName(nameOf(one, names));
       Listing listing = recent.read(head.query(), head.epoch(), head.revision(), evenPart);
       if (listing != null) {
-        keys.add(new Claim(query, head, listing, listing.keyCount()));
-        peaks.add(
-            new Claim(
-                query,
-                head,
-                listing,
-                recent.peaks(head.query(), minute, evenPart).leastKeyCount()));
+        claims.add(new Claim(query, head, listing, recent.peaks(head.query(), minute, evenPart)));
       }
     }
     Exposition text = new Exposition();
-    share(keys, top, room, text, (claim, most, fullSize) -> add(text, claim, top, most, fullSize));
+    claims.sort(Comparator.comparingInt(Claim::keyCount));
+    share(claims, top, room, text, (claim, most, fullSize) -> add(text, claim, top, most, fullSize));
+    claims.sort(Comparator.comparingInt(Claim::leastPeakCount));
     share(
-        peaks,
+        claims,
         top,
         room,
         text,
-        (claim, most, fullSize) ->
-            addPeaks(text, claim, recent.peaks(claim.head().query(), minute, most), top, fullSize));
+        (claim, most, fullSize) -> addPeaks(text, claim, minute, top, most, fullSize));
     return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
   }
 
-  /** The smallest claim goes first, and leaves what it does not use of an even part to the rest. */
+  /**
+   * Each claim leaves what it does not use of an even part to the rest.
+   *
+   * @param claims smallest first
+   */
   private static void share(
       List<Claim> claims, int top, int room, Exposition text, KeyWriter writer) {
     int left = claims.size();
-    for (Claim claim : claims.stream().sorted(Comparator.comparingInt(Claim::wanted)).toList()) {
+    for (Claim claim : claims) {
       room -=
           writer.add(claim, Math.min(top, room / left), text.size + (MAX_BYTES - text.size) / left);
       left--;
     }
   }
 
-  private int addPeaks(Exposition text, Claim claim, Peaks peaks, int top, long fullSize) {
-    Query query = claim.query();
-    String labels = labelsOf(query, claim.head());
-    int keys = 0;
-    while (keys < peaks.largest().size() && text.size < fullSize) {
-      Peak peak = peaks.largest().get(keys++);
-      String all = labels + keyLabels(query, peak.listed());
-      text.add(
-          "key_peak_" + unit(query.measure().kind()),
-          "A key's highest estimate in the answers and revisions that were published in the last minute",
-          all,
-          Rates.perSecond(
-              query.withWindowEpochs(peak.source().coveredEpochs()), peak.listed().estimate()));
-      text.add(
-          "key_peak_close_timestamp_seconds",
-          "When the epoch of that estimate closed",
-          all,
-          Epochs.closeMs(peak.source().epoch()) / 1000.0);
+  /** More peaks cost reading a minute of answers again, so they are sought only if they fit. */
+  private int addPeaks(
+      Exposition text, Claim claim, RecentKeys.Minute minute, int top, int mostKeys, long fullSize) {
+    String labels = labelsOf(claim.query(), claim.head());
+    Set<List<Object>> added = new HashSet<>();
+    Consumer<Peak> addIfItFits =
+        peak -> {
+          if (added.size() < mostKeys && text.size < fullSize && added.add(peak.listed().key())) {
+            addPeak(text, claim.query(), labels, peak);
+          }
+        };
+    Peaks peaks = claim.peaks();
+    peaks.largest().forEach(addIfItFits);
+    if (added.size() < Math.min(mostKeys, peaks.leastKeyCount()) && text.size < fullSize) {
+      peaks = recent.peaks(claim.head().query(), minute, mostKeys);
+      peaks.largest().forEach(addIfItFits);
     }
     text.add(
         "answer_peaks_crowded_out",
         "At least this many peaks within top were left out by max_keys or the scrape's size",
         labels,
-        Math.min(top, peaks.leastKeyCount()) - keys);
-    return keys;
+        Math.min(top, peaks.leastKeyCount()) - added.size());
+    return added.size();
+  }
+
+  private void addPeak(Exposition text, Query query, String labels, Peak peak) {
+    String all = labels + keyLabels(query, peak.listed());
+    text.add(
+        "key_peak_" + unit(query.measure().kind()),
+        "A key's highest estimate in the answers and revisions that were published in the last minute",
+        all,
+        Rates.perSecond(
+            query.withWindowEpochs(peak.source().coveredEpochs()), peak.listed().estimate()));
+    text.add(
+        "key_peak_close_timestamp_seconds",
+        "When the epoch of that estimate closed",
+        all,
+        Epochs.closeMs(peak.source().epoch()) / 1000.0);
   }
 
   private static String labelsOf(Query query, Answer answer) {
@@ -241,7 +263,7 @@ final class AnswerMetrics {
           labels,
           answer.gaps().values().stream().mapToInt(DeviceSet::size).sum());
     }
-    text.add("answer_keys", "Keys that it lists", labels, claim.wanted());
+    text.add("answer_keys", "Keys that it lists", labels, claim.keyCount());
     int keys =
         answer.status() == Answer.Status.NO_DATA
             ? 0
@@ -250,12 +272,12 @@ final class AnswerMetrics {
         "answer_keys_omitted",
         "Keys left out of this scrape by top, max_keys or its size",
         labels,
-        claim.wanted() - keys);
+        claim.keyCount() - keys);
     text.add(
         "answer_keys_crowded_out",
         "Those of them that were within top",
         labels,
-        Math.min(top, claim.wanted()) - keys);
+        Math.min(top, claim.keyCount()) - keys);
     return keys;
   }
 
