@@ -14,6 +14,7 @@ import org.highwater.core.query.Threshold;
  * @param gaps the contributors that each epoch lacks, for the epochs that lack any
  * @param epochs how many it spans
  * @param totalPerEpoch 0 unless the threshold is a share
+ * @param unlistedPerEpoch at least so much of that total belongs to no listed key
  */
 record Coverage(
     Query query,
@@ -22,10 +23,13 @@ record Coverage(
     DeviceSet ofLastEpoch,
     List<DeviceSet> gaps,
     int epochs,
-    double totalPerEpoch) {
+    double totalPerEpoch,
+    double unlistedPerEpoch) {
 
   static Coverage of(Answer answer, Query query) {
     int epochs = answer.spannedEpochs();
+    double total = answer.total() == null ? 0 : answer.total();
+    double listed = answer.keys().stream().mapToDouble(Answer.ListedKey::upper).sum();
     return new Coverage(
         query,
         answer.epoch(),
@@ -33,7 +37,8 @@ record Coverage(
         answer.contributorsOfLastEpoch(),
         List.copyOf(answer.gaps().values()),
         epochs,
-        answer.total() == null ? 0 : (double) answer.total() / epochs);
+        total / epochs,
+        Math.max(0, total - listed) / epochs);
   }
 
   /** The contributors that count in every epoch that it spans. */

@@ -97,7 +97,7 @@ final class WholeNetworkShare {
 
   /**
    * The roster counts all of a switch's traffic. What a filter matches of it is also at most the
-   * total of the last answer that had the switch.
+   * total of the last answer that had the switch, less what the other switches still carry.
    */
   private double trafficOf(DeviceSet absent) {
     if (own.sumsAllTraffic()) {
@@ -107,10 +107,27 @@ final class WholeNetworkShare {
     DeviceSet left = absent;
     DeviceSet inService = those(absent, entry -> entry.getState() != State.OUT_OF_SERVICE);
     for (Map.Entry<Coverage, DeviceSet> last : lastWith(inService, Coverage::whole).entrySet()) {
-      traffic += Math.min(statedTrafficOf(last.getValue()), last.getKey().totalPerEpoch());
+      traffic += Math.min(statedTrafficOf(last.getValue()), matchedTrafficGoneSince(last.getKey()));
       left = left.minus(last.getValue());
     }
     return traffic + statedTrafficOf(left);
+  }
+
+  /**
+   * Traffic that began at the other switches could hide the fall. So only unlisted traffic counts
+   * as theirs, and only as much as they had both just afterwards and now.
+   */
+  private double matchedTrafficGoneSince(Coverage last) {
+    Coverage next = firstCoverageOf(last.epoch() + own.epochs());
+    boolean hasAnyJoined = !last.whole().containsAll(next.contributors().plus(own.contributors()));
+    double stayed = hasAnyJoined ? 0 : Math.min(next.unlistedPerEpoch(), own.unlistedPerEpoch());
+    return Math.max(0, last.totalPerEpoch() - stayed);
+  }
+
+  /** Of that epoch's revision 0 if it is earlier and comparable, and otherwise of this answer. */
+  private Coverage firstCoverageOf(long epoch) {
+    List<Coverage> revisions = epoch < own.epoch() ? history.coverageOf(epoch) : List.of();
+    return revisions.stream().findFirst().filter(own::sumsSameTrafficAs).orElse(own);
   }
 
   /** Per epoch. A switch that is in half of a window lacks half of its traffic. */
@@ -143,9 +160,7 @@ final class WholeNetworkShare {
   private Predicate<ListedKey> despiteMoveTo(
       DeviceSet switches, Coverage last, DeviceSet absent, double whole) {
     // A later fall came when they had long stopped reporting, and is not theirs.
-    long untilEpoch = last.epoch() + Epochs.MAX_REVISABLE_EPOCHS + own.epochs() - 1;
-    List<Coverage> until = untilEpoch < own.epoch() ? history.coverageOf(untilEpoch) : List.of();
-    Coverage after = until.stream().findFirst().filter(own::sumsSameTrafficAs).orElse(own);
+    Coverage after = firstCoverageOf(last.epoch() + Epochs.MAX_REVISABLE_EPOCHS + own.epochs() - 1);
     double moved =
         last.totalPerEpoch()
             - after.totalPerEpoch()
@@ -163,13 +178,18 @@ final class WholeNetworkShare {
   /**
    * A key that has doubled since that answer does not owe its share to the fall alone. For such a
    * key, the listed keys that have gone are taken to have ended. If the switches are gone, so that
-   * no revision will tell, all of the fall is.
+   * no revision will tell, all of the fall is. It is then also enough that the key doubled in the
+   * minutes before that answer, hidden by the listed keys that have gone.
    */
   private Predicate<ListedKey> provedByRise(
       DeviceSet switches, Coverage last, double whole, double moved) {
+    Predicate<ListedKey> hasDoubled = hasDoubledSince(last.epoch());
+    double rest = Math.max(0, moved - fallOfKeysSince(last));
+    Predicate<ListedKey> holdsIfKeysEnded = key -> hasShareOf(whole + rest, key);
     boolean areGone = those(switches, entry -> entry.getState() == State.LATE).isEmpty();
-    double rest = areGone ? 0 : Math.max(0, moved - fallOfKeysSince(last));
-    return hasDoubledSince(last).and(key -> hasShareOf(whole + rest, key));
+    return areGone
+        ? hasDoubled.or(holdsIfKeysEnded.and(hasDoubledSince(own.epoch() - LOOK_BACK_EPOCHS)))
+        : hasDoubled.and(holdsIfKeysEnded);
   }
 
   private double fallOfKeysSince(Coverage last) {
@@ -187,9 +207,9 @@ final class WholeNetworkShare {
   }
 
   /** The answer with the least total has the lowest threshold, and so bounds a key best. */
-  private Predicate<ListedKey> hasDoubledSince(Coverage last) {
+  private Predicate<ListedKey> hasDoubledSince(long epoch) {
     Answer then =
-        LongStream.range(last.epoch(), own.epoch())
+        LongStream.range(epoch, own.epoch())
             .mapToObj(history::coverageOf)
             .filter(revisions -> !revisions.isEmpty())
             .map(List::getLast)

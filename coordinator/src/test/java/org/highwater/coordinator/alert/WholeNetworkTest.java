@@ -161,13 +161,103 @@ class WholeNetworkTest {
     assertThat(network.news()).containsExactly("15 53 firing");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {25, 30})
+  void aFloodThatWasHiddenByALargerOneFiresOnceTheRouterIsGone(int start) {
+    ModelNetwork network = withAHiddenFlood(20, start);
+    reportWithALateRouter(network, 29);
+    network.kill(1);
+    network.report(30, 38, WITHOUT_BUSIEST);
+    assertThat(network.news()).contains("32 53 firing");
+  }
+
+  @Test
+  void aKeyThatWasNeverSeenToRiseIsNotRaisedWhenALargerOneGoesWithARouter() {
+    ModelNetwork network = withAHiddenFlood(0, 0);
+    reportWithALateRouter(network, 29);
+    network.kill(1);
+    network.report(30, 80, WITHOUT_BUSIEST);
+    assertThat(network.news()).noneMatch(alert -> alert.contains(" 53 "));
+  }
+
+  @Test
+  void aKeyThatBeganMinutesBeforeUnlistedTrafficMovedToADyingRouterIsNotRaised() {
+    ModelNetwork network = reroutedAt30("30%", epoch -> epoch < 10 ? 0 : 100, 10);
+    reportWithALateRouter(network, 31);
+    network.kill(1);
+    network.report(32, 80, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
+  }
+
+  /** A flood of 10,000 ends with epoch 29. Beside it, 1,500 on port 53 is too little to list. */
+  private static ModelNetwork withAHiddenFlood(int startOfLarger, int startOfHidden) {
+    return new ModelNetwork(
+        "30%",
+        (device, epoch) ->
+            switch (device) {
+              case 0 -> Map.of(53, epoch >= startOfHidden ? 1_500L : 0);
+              case 1 -> Map.of(BACKGROUND, 50L);
+              case 2 -> Map.of(80, epoch >= startOfLarger && epoch < 30 ? 10_000L : 0);
+              default -> Map.of(BACKGROUND, 1_000L);
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30% OF matched, 10, 0, 1",
+    "30% OF matched, 15, 0, 1",
+    "30% OF matched OVER 20s, 15, 0, 1",
+    "30% OF matched, 10, 400, 0",
+    "30% OF matched, 15, 400, 0",
+    "30% OF matched OVER 20s, 10, 400, 0"
+  })
+  void aShareOfANarrowFilterIsHeldToWhatWentWithADeadSwitch(
+      String having, int start, long matchedThere, int alerts) {
+    ModelNetwork network =
+        new ModelNetwork(
+            having,
+            (device, epoch) ->
+                switch (device) {
+                  case 0 -> Map.of(53, epoch >= start ? 500L : 0);
+                  case 1 -> Map.of(BACKGROUND, matchedThere);
+                  default -> Map.of(BACKGROUND, 500L);
+                });
+    network.report(0, 9, "0-3");
+    network.noteStats(1, 10, 1_000_000);
+    network.report(10, 40, WITHOUT_BUSIEST);
+    assertThat(network.news()).hasSize(alerts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 14", "12, 99"})
+  void otherMatchingTrafficDoesNotHideWhatWentWithADeadSwitch(int first, int last) {
+    ModelNetwork network =
+        new ModelNetwork(
+            "30% OF matched",
+            (device, epoch) ->
+                switch (device) {
+                  case 0 -> Map.of(53, epoch >= 20 ? 200L : 0);
+                  case 1 -> Map.of(BACKGROUND, 600L);
+                  case 2 -> Map.of(BACKGROUND, epoch >= first && epoch <= last ? 400L : 0);
+                  default -> Map.of(BACKGROUND, 10L);
+                });
+    network.report(0, 9, "0-3");
+    network.report(10, 40, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
+  }
+
   private static ModelNetwork reroutedAt30(String having, LongUnaryOperator bytesOfKey) {
+    return reroutedAt30(having, bytesOfKey, 0);
+  }
+
+  private static ModelNetwork reroutedAt30(
+      String having, LongUnaryOperator bytesOfKey, int firstBusyEpoch) {
     return new ModelNetwork(
         having,
         (device, epoch) ->
             Map.of(
                 BACKGROUND,
-                device == (epoch < 30 ? 2 : 1) ? 400L : 10L,
+                epoch >= firstBusyEpoch && device == (epoch < 30 ? 2 : 1) ? 400L : 10L,
                 53,
                 device == 0 ? bytesOfKey.applyAsLong(epoch) : 0));
   }
