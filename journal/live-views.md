@@ -32,4 +32,12 @@ The queries now go in order of their number of keys, which is max-min fairness. 
 | the first scrape | 2.9 | 3.9 | 2.3 |
 | scrape of 50,000 keys, every 25 s | 0.7 to 3.5 | 9 to 22 | 8.0, falling to 2.8 |
 
-A default scrape grew from 1.8 to 3.0 MB, since each peak is two more series. The largest scrape costs more than before, most of all the first time, when it reads a minute of answers. It needs a `scrape_timeout` and an interval above the usual 5 s.
+A default scrape grew from 1.8 to 3.0 MB, since each peak is two more series. The largest scrape costs more than before, most of all the first time, when it reads a minute of answers.
+
+## Why the largest scrape was slow
+
+A profile put half of its time in reading answers a second time. The 24 MB were full after 68 peaks of each query, so the other 32 of its 100 passed on to the next query. That one then wanted more keys than had been remembered, and parsed a minute of answers again, for peaks that could not fit either.
+Now a query's even part is written first, and more peaks are sought only if there is room for them.
+
+With 500 queries of 300 keys, in one process, the serving thread took 4.2 s for the first scrape and 0.85 to 1.1 s for each of seven more. It now takes 2.0 s, and 0.45 to 0.8 s. All eight replies have the same length and hash as before.
+That is one run of each, on a machine whose load differed. Of what is left, nearly a third is building JSON trees, which was left alone.

@@ -26,7 +26,7 @@ No rule can know that an absent switch's traffic has grown since it was last hea
 ## The roster replaces both
 
 Each switch's traffic is now [in the log](switch-roster.md), but only when it changes, so the objection to the fourth option is gone. The fall of totals is no longer used for a share of all traffic.
-For a share `OF matched`, an absent switch matches at most the total of the last answer that had it. That takes 10 lines where the inference from falls took 60. It is looser: for five minutes after a switch dies, a key under a narrow filter may need about twice the traffic to fire.
+For a share `OF matched`, an absent switch matches at most the total of the last answer that had it. That takes 10 lines where the inference from falls took 60. It was too loose, and now leaves out what the other switches still carry ([A-1102](bugs/A-1102-dead-switch-doubles-a-filters-share.md)).
 
 ## Traffic that vanishes
 
@@ -40,8 +40,17 @@ A late router's figure is 20 to 90 s old. When the other switches' total falls, 
 | Excuse every key that has doubled | Not built. Any customer that starts up within 30 s of a reroute would be raised |
 | Both: the key has doubled, and listed keys explain the fall. If the router is gone, doubling is enough | Chosen. The second flood fires with its first answer, whether the router is healthy, silent or killed. A steady key is held until the router is out of service |
 
-Two coincidences remain, which no evidence could settle in time. A key that doubles just after a listed flood has moved to a late router, or after any traffic has moved to one that then fails, is judged without that traffic.
-And a flood that is never seen to double, because it began under a larger one that ends as a router fails, waits five minutes.
+## Which of the limits are real
+
+The author left four wrong actions as limits, saying that no evidence could settle them. A tester looked for two histories of each that the cluster sees alike, and that need opposite actions.
+
+| what the cluster sees | one history | the other | verdict |
+| --- | --- | --- | --- |
+| A listed key vanishes, another doubles, and a router is late | The flood ended, and the router is about to fall silent: fire now, since no revision will come | The flood moved to the router: do not fire | Real. It fires |
+| Any traffic vanishes, a router fails, and a key doubles | The traffic ended: fire | It moved to the router, which still forwards it: do not fire | Real. It fires |
+| A listed key vanishes, a router fails, and a key appears that the quiet answers of the last minutes rule out | A second flood began under the first | A customer began under the flood, which then moved | The same pair as the row above, but it got the opposite action. [Fixed](bugs/A-1101-hidden-flood-waits-five-minutes.md) |
+| The same, but no answer of the last minutes rules the key out | Both floods are older than that | Both are steady customers, and the larger moved | Real. It waits five minutes |
+| A switch dies, and a filter's total does not fall | It matched nothing: fire | It matched everything, and the others gained as much unlisted traffic in that very epoch, and none of it is the dead switch's own traffic rerouted | The second needs an exact coincidence, and the first is every death in a fleet. [Fixed](bugs/A-1102-dead-switch-doubles-a-filters-share.md) |
 
 ## Why rules keep their own wait
 

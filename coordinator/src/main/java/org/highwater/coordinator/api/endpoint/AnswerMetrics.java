@@ -153,7 +153,8 @@ final class AnswerMetrics {
     }
     Exposition text = new Exposition();
     claims.sort(Comparator.comparingInt(Claim::keyCount));
-    share(claims, top, room, text, (claim, most, fullSize) -> add(text, claim, top, most, fullSize));
+    share(
+        claims, top, room, text, (claim, most, fullSize) -> add(text, claim, top, most, fullSize));
     claims.sort(Comparator.comparingInt(Claim::leastPeakCount));
     share(
         claims,
@@ -181,7 +182,12 @@ final class AnswerMetrics {
 
   /** More peaks cost reading a minute of answers again, so they are sought only if they fit. */
   private int addPeaks(
-      Exposition text, Claim claim, RecentKeys.Minute minute, int top, int mostKeys, long fullSize) {
+      Exposition text,
+      Claim claim,
+      RecentKeys.Minute minute,
+      int top,
+      int mostKeys,
+      long fullSize) {
     String labels = labelsOf(claim.query(), claim.head());
     Set<List<Object>> added = new HashSet<>();
     Consumer<Peak> addIfItFits =
