@@ -24,4 +24,4 @@ That leaves a step to the operator, so the bug stays open. Switches know every r
 
 See [signed revocations](../signed-revocations.md). The API takes no revocation or removal without the signature, and both commands save it in `ca.revoked`.
 `HistoriesIT.aRevocationAfterTheBackupOutlastsTheLossOfEveryDisk` now runs twice: once with only the authority's file, and once with only a switch's. It replaces the marked test, whose state had no source for the revocation.
-A restore without `--dir` accepts such a certificate until a switch that knows has connected. A revocation that was never signed is still lost with every disk, and `highwater status` asks for its signature.
+A restore without `--dir` at first accepted such a certificate until a switch that knew had connected ([O-971](O-971-restore-without-revocations.md)). A revocation that was never signed is still lost with every disk, and `highwater status` asks for its signature.

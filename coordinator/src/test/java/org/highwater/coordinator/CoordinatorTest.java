@@ -15,6 +15,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
@@ -128,6 +129,29 @@ class CoordinatorTest {
     startAll();
     for (int node = 0; node < 3; node++) {
       await(200, node, TOKEN, "/v1/queries");
+    }
+  }
+
+  /** K-37. A coordinator's machine has the authority's certificate, but not its key. */
+  @Test
+  void aRestoreThatCannotFindTheRevocationsIsRefused() throws Exception {
+    configure();
+    Files.delete(directory.resolve("ca.key"));
+    Path absent = directory.resolve("backup");
+    String hash = Secrets.sha256("restorer");
+    try (var empty = new StoppedCoordinator(configs.get(0), Clock.SYSTEM)) {
+      assertThatIOException()
+          .isThrownBy(() -> empty.restore(absent, Optional.empty(), hash))
+          .withMessageContainingAll("ca.revoked", "--dir");
+
+      // With the option or with a copy of the list, it goes on to read the backup.
+      assertThatIOException()
+          .isThrownBy(() -> empty.restore(absent, Optional.of(directory), hash))
+          .isInstanceOf(NoSuchFileException.class);
+      Files.createFile(directory.resolve("ca.revoked"));
+      assertThatIOException()
+          .isThrownBy(() -> empty.restore(absent, Optional.empty(), hash))
+          .isInstanceOf(NoSuchFileException.class);
     }
   }
 

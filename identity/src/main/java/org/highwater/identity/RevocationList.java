@@ -2,6 +2,7 @@ package org.highwater.identity;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +21,11 @@ public final class RevocationList {
 
   public RevocationList(Path authorityCertificate) {
     file = authorityCertificate.resolveSibling("ca.revoked");
+  }
+
+  /** Whether this is the authority's own directory, or has been given a copy of its list. */
+  public boolean isAtHand() {
+    return Files.exists(file) || Authority.isIn(file.resolveSibling(""));
   }
 
   /** There are none if the file does not exist. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.highwater.cli.cert.AuthorityOption;
@@ -71,7 +72,8 @@ public final class BackupCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      JsonNode reply = client.call(Request.post("/v1/restore", read()));
+      JsonNode backup = read(authority.directory(client, List.of()));
+      JsonNode reply = client.call(Request.post("/v1/restore", backup));
       output.done(
           "Restored %s, answered %s. Its tokens are suspended until 'token enable'.%s"
               .formatted(
@@ -88,12 +90,12 @@ public final class BackupCommand {
       return 0;
     }
 
-    private JsonNode read() throws IOException {
+    private JsonNode read(Path directory) throws IOException {
       try {
         return BackupFile.document(
             BackupFile.withRevocations(
-                BackupFile.open(file, authority.directory()),
-                AuthorityOption.listIn(authority.directory()).read()));
+                BackupFile.open(file, directory),
+                AuthorityOption.listIn(directory).read()));
       } catch (BackupFile.UnreadableException e) {
         throw new CommandException(ExitCodes.MALFORMED, String.valueOf(e.getMessage()));
       }

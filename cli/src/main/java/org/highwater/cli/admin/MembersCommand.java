@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.highwater.cli.cert.AuthorityOption;
 import org.highwater.cli.print.Column;
@@ -134,9 +135,10 @@ public final class MembersCommand {
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
       JsonNode needed = client.call(Request.get("/v1/revocations")).path("needed_for_removal");
+      Path directory = authority.directory(client, List.of());
       List<Revocation> signed =
           AuthorityOption.sign(
-              authority.directory(),
+              directory,
               needed.path(name).valueStream().map(JsonNode::asText).toList());
       ObjectNode body = object();
       ObjectNode signatures = body.putObject("revocations");
@@ -145,7 +147,7 @@ public final class MembersCommand {
       if (!signed.isEmpty()) {
         output.note(
             "Revoked " + String.join(", ", signed.stream().map(Revocation::hex).toList()) + ".");
-        AuthorityOption.listIn(authority.directory()).add(signed);
+        AuthorityOption.listIn(directory).add(signed);
       }
       if (reply.path("certificate_unknown").asBoolean()) {
         output.note(

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.highwater.client.HighwaterClient;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
@@ -35,9 +37,20 @@ public final class AuthorityOption {
     return Optional.ofNullable(directory);
   }
 
-  /** The given directory, or else the working directory. */
-  public Path directory() throws IOException {
-    return given().orElse(Path.of("."));
+  /**
+   * The given directory. Without one, it looks for the authority's key, and then for its
+   * revocations: beside these files, beside the certificate that the client trusts, and in the
+   * working directory.
+   */
+  public Path directory(HighwaterClient client, List<Path> files) throws IOException {
+    Stream<Path> candidates =
+        Stream.concat(files.stream(), Stream.ofNullable(client.settings().authority()))
+            .map(file -> file.toAbsolutePath().resolveSibling(""));
+    List<Path> all = Stream.concat(candidates, Stream.of(Path.of("."))).toList();
+    return given()
+        .or(() -> all.stream().filter(Authority::isIn).findFirst())
+        .or(() -> all.stream().filter(one -> listIn(one).isAtHand()).findFirst())
+        .orElse(all.getLast());
   }
 
   /** The file ca.revoked in an authority's directory. */

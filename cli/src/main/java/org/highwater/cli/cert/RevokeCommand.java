@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "revoke",
     description = {
       "Have every node refuse certificates from now on. With none, list the revoked.",
-      "It signs with the ca.key in --dir, or else beside the files or in the working directory."
+      "It signs with the ca.key in --dir, or else beside the files, beside --ca, or in the working directory."
     })
 final class RevokeCommand extends RemoteCommand {
   @Parameters(
@@ -52,8 +52,12 @@ final class RevokeCommand extends RemoteCommand {
     if (signsListed) {
       serials.addAll(texts(client.call(Request.get("/v1/revocations")).path("unsigned")));
     }
-    if (!serials.isEmpty()) {
-      revoke(serials, client, output);
+    Path directory =
+        authority.directory(
+            client, certificates.stream().filter(one -> !isSerial(one)).map(Path::of).toList());
+    // Even an empty list is saved, since a restore asks for that file.
+    if (!serials.isEmpty() || (signsListed && Authority.isIn(directory))) {
+      revoke(serials, directory, client, output);
     }
     JsonNode reply = client.call(Request.get("/v1/revocations"));
     List<String> unsigned = texts(reply.path("unsigned"));
@@ -67,9 +71,8 @@ final class RevokeCommand extends RemoteCommand {
   }
 
   /** The list is saved first, so that a restore has the revocations even if no cluster answers. */
-  private void revoke(List<String> serials, HighwaterClient client, Output output)
+  private void revoke(List<String> serials, Path directory, HighwaterClient client, Output output)
       throws IOException {
-    Path directory = directory();
     List<Revocation> signed = AuthorityOption.sign(directory, serials);
     try {
       AuthorityOption.listIn(directory).add(signed);
@@ -81,18 +84,6 @@ final class RevokeCommand extends RemoteCommand {
       client.call(
           Request.put("/v1/revocations/" + one.hex(), object().put("signature", one.signature())));
     }
-  }
-
-  private Path directory() throws IOException {
-    return authority
-        .given()
-        .or(
-            () ->
-                certificates.stream()
-                    .map(file -> Path.of(file).toAbsolutePath().resolveSibling(""))
-                    .filter(Authority::isIn)
-                    .findFirst())
-        .orElse(Path.of("."));
   }
 
   private static boolean isSerial(String certificate) {

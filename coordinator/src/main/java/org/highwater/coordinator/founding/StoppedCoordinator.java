@@ -57,9 +57,15 @@ public final class StoppedCoordinator implements AutoCloseable {
    * Founds a cluster from a backup, or from a copy of a snapshot, and returns its id.
    *
    * @param authority the authority's directory, or empty for that of this coordinator's ca.pem
+   * @throws IOException also if it is empty, and the authority's revocations are not found there
    */
   public String restore(Path source, Optional<Path> authority, String adminTokenSha256)
       throws IOException {
+    if (authority.isEmpty() && !new RevocationList(config.tls().authority()).isAtHand()) {
+      throw new IOException(
+          "a restore needs the authority's ca.revoked, or certificates that were revoked since the backup would be valid again."
+              + " Give --dir with a copy of ca.pem and ca.revoked. If the authority has no such file, ca.pem alone will do");
+    }
     Form form = form(adminTokenSha256, authority);
     if (!Files.isDirectory(source)) {
       Backup backup = BackupFile.open(source, authorityDirectory(authority));
