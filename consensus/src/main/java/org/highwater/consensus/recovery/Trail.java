@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.highwater.core.catalog.Receipt;
@@ -26,12 +27,23 @@ public final class Trail {
 
   private static final int MAX_TERMS = 256;
 
-  /** An applied command, and the first 64 bits of the hash of all up to it. */
+  /**
+   * An applied command, and 64 bits of the hash of all up to it and of their verdicts. In a log that
+   * has a {@link ReceiptKey}, the lower 32 depend on the commands alone.
+   */
   public record Step(long term, long index, long hash) {
     private static final int BYTES = 3 * Long.BYTES;
 
     public LogPosition position() {
       return new LogPosition(term, index);
+    }
+
+    public Step withCommands(int checksum) {
+      return new Step(term, index, hash >>> 32 << 32 | Integer.toUnsignedLong(checksum));
+    }
+
+    private boolean hasTheCommandsOf(Step other) {
+      return term == other.term && index == other.index && (int) hash == (int) other.hash;
     }
 
     private static Step from(ByteBuffer in) {
@@ -138,11 +150,15 @@ public final class Trail {
 
   /** Whether no one log can hold both this trail and that claim. */
   public synchronized boolean contradicts(Claim other) {
+    return contradicts(other, Step::equals);
+  }
+
+  private boolean contradicts(Claim other, BiPredicate<Step, Step> agree) {
     Step own = floor(recent, Long.MAX_VALUE);
     Step first = other.first();
     if (own == null) {
       return false;
-    } else if (lacks(other.last()) || (first != null && lacks(first))) {
+    } else if (lacks(other.last(), agree) || (first != null && lacks(first, agree))) {
       return true;
     } else if (first == null) {
       return false;
@@ -150,16 +166,17 @@ public final class Trail {
       return first.term() <= own.term();
     }
     Step ownFirst = floor(firsts, other.last().index());
-    return ownFirst != null && !ownFirst.equals(first);
+    return ownFirst != null && !agree.test(ownFirst, first);
   }
 
   /**
    * Whether that receipt, of this cluster, is for a command that has not been applied here. Raft's
-   * own entries save nothing, so they do not count.
+   * own entries save nothing, so they do not count. Nor do verdicts: a node that decides otherwise
+   * than the majority gives receipts until it finds that out, and they must not stop the others.
    */
   public synchronized boolean lacks(Receipt shown) {
     return Claim.ofNumbers(shown.trail())
-        .map(claim -> claim.last().index() > through || contradicts(claim))
+        .map(claim -> claim.last().index() > through || contradicts(claim, Step::hasTheCommandsOf))
         .orElse(shown.index() > through);
   }
 
@@ -169,9 +186,9 @@ public final class Trail {
         || claim().filter(other::contradicts).isPresent();
   }
 
-  private boolean lacks(Step step) {
+  private boolean lacks(Step step, BiPredicate<Step, Step> agree) {
     Step own = lastUpTo(step.index());
-    return step.index() <= through && own != null && !own.equals(step);
+    return step.index() <= through && own != null && !agree.test(own, step);
   }
 
   /** The last command that was applied up to that entry, if it is known. */

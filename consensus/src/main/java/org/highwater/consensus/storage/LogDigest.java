@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.Trail;
@@ -33,12 +34,17 @@ public final class LogDigest {
   private static final String NONCE = "nonce ";
 
   private static final String KEY = "key ";
+  private static final String COMMANDS = "commands ";
   private static final String FILE = "digest";
   private static final String TRAIL_FILE = "trail";
   private static final HexFormat HEX = HexFormat.of();
 
   private final Trail trail;
   private byte[] hash = new byte[32];
+
+  /** A checksum of the commands alone, without their verdicts, since the log has had its key. */
+  private int commands;
+
   private long since;
   private volatile int nonce;
   private volatile @Nullable ReceiptKey receiptKey;
@@ -81,6 +87,8 @@ public final class LogDigest {
           digest.nonce = Integer.parseInt(line.substring(NONCE.length()));
         } else if (line.startsWith(KEY)) {
           digest.receiptKey = ReceiptKey.of(HEX.parseHex(line.substring(KEY.length())));
+        } else if (line.startsWith(COMMANDS)) {
+          digest.commands = Integer.parseInt(line.substring(COMMANDS.length()));
         }
       }
       return digest;
@@ -98,6 +106,9 @@ public final class LogDigest {
             + HEX.formatHex(hash)
             + "\n"
             + receiptKey().map(key -> KEY + key.hex() + "\n").orElse("")
+            + COMMANDS
+            + commands
+            + "\n"
             + NONCE
             + nonce
             + "\n";
@@ -138,6 +149,7 @@ public final class LogDigest {
     boolean startsAgain = startsAlone && entry.length > 0;
     if (startsAgain) {
       hash = new byte[hash.length];
+      commands = 0;
       since = position.index();
       startsAlone = false;
     }
@@ -184,8 +196,16 @@ public final class LogDigest {
       sha.update(verdict);
     }
     hash = sha.digest(command);
+    Trail.Step step = new Trail.Step(position.term(), index, ByteBuffer.wrap(hash).getLong());
+    if (receiptKey != null) {
+      CRC32C crc = new CRC32C();
+      crc.update(ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(commands).putLong(index).flip());
+      crc.update(command);
+      commands = (int) crc.getValue();
+      step = step.withCommands(commands);
+    }
     if (!startsAlone) {
-      trail.add(new Trail.Step(position.term(), index, ByteBuffer.wrap(hash).getLong()));
+      trail.add(step);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.Trail;
+import org.highwater.core.catalog.Receipt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -110,6 +111,32 @@ class LogDigestTest {
     one.add(new LogPosition(1, 3), command, new byte[] {1});
     loaded.add(new LogPosition(1, 3), command, new byte[] {2});
     assertThat(one.trail().contradicts(loaded.trail())).isTrue();
+  }
+
+  /** L-971. */
+  @Test
+  void aReceiptCountsAgainstALogForAnotherCommandButNotForAnotherVerdict() throws IOException {
+    LogDigest majority = new LogDigest();
+    majority.passBarrier(new LogPosition(1, 1), majority.barrier());
+    majority.saveTo(directory);
+    LogDigest faulty = LogDigest.load(directory, 1);
+    LogDigest lost = LogDigest.load(directory, 1);
+
+    majority.add(new LogPosition(2, 2), new byte[] {7}, new byte[] {1});
+    faulty.add(new LogPosition(2, 2), new byte[] {7}, new byte[] {2});
+    lost.add(new LogPosition(2, 2), new byte[] {8}, new byte[] {1});
+    for (LogDigest each : List.of(majority, faulty, lost)) {
+      each.add(new LogPosition(2, 3), new byte[] {9}, new byte[] {1});
+    }
+
+    assertThat(majority.trail().contradicts(faulty.trail())).isTrue();
+    assertThat(majority.trail().lacks(receiptOf(faulty))).isFalse();
+    assertThat(majority.trail().lacks(receiptOf(lost))).isTrue();
+  }
+
+  private static Receipt receiptOf(LogDigest log) {
+    Receipt plain = new Receipt(7, 2, 3, log.trail().claim().orElseThrow().numbers());
+    return log.receiptKey().orElseThrow().seal(plain);
   }
 
   @Test
