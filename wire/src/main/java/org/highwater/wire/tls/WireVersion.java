@@ -38,7 +38,7 @@ public final class WireVersion {
 
     MismatchException(Identity peer) {
       super(
-          "%s does not speak %s, this program's wire version: upgrade one release at a time"
+          "%s does not speak %s, this program's wire version: upgrade the older of the two, by the steps in the changelog"
               .formatted(peer.name(), String.join(" or ", names())));
     }
   }
