@@ -51,8 +51,10 @@ final class AdmissionCheck {
    * What the version that an edit replaces was promised, or a follow-up's part of the room that is
    * kept for those. The query may take that much however full the budgets are, and whatever a
    * newcomer would be allowed.
+   *
+   * @param least as in the {@link Proposal}
    */
-  record Released(Load load, int reserves) {}
+  record Released(Load load, int reserves, Envelope least) {}
 
   interface Load {
     double at(Budget budget, int place);
@@ -194,6 +196,13 @@ final class AdmissionCheck {
 
   /** If so many other queries stand. */
   private Envelope estimatedEnvelope(int others) {
+    Envelope needed = envelopeForTraffic(others);
+    return released == null
+        ? needed
+        : needed.raisedTo(released.least().withSpread(needed.spread()));
+  }
+
+  private Envelope envelopeForTraffic(int others) {
     Envelope estimated = matching.envelope(query.threshold(), standing.snapshot.growth);
     if (matching.seen) {
       return estimated;

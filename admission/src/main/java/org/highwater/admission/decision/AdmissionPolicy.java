@@ -32,6 +32,7 @@ import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -152,7 +153,10 @@ public final class AdmissionPolicy {
       QueryRequest request, OptionalLong replaces, double maxShare, Catalog catalog) {
     return request.isComplete()
         ? request.draft()
-        : QueryChoice.of(request, check(request.draft(), replaces, catalog, null), maxShare);
+        : QueryChoice.of(
+            request,
+            check(new Proposal(request.draft(), replaces, maxShare), catalog, null),
+            maxShare);
   }
 
   /** Whether other queries must leave room for the follow-ups of incidents from now on. */
@@ -172,7 +176,8 @@ public final class AdmissionPolicy {
         new AdmissionCheck.Released(
             (budget, place) ->
                 (limits.keptForFollowUps(budget) - taken.toArray()[budget.ordinal()]) / 2,
-            0);
+            0,
+            Envelope.NOTHING);
     Proposal proposal = Proposal.of(query);
     return verdictOf(check(proposal, catalog, part), proposal, catalog);
   }
@@ -224,7 +229,11 @@ public final class AdmissionPolicy {
         .map(proposal.query()::withFilter)
         .filter(
             narrowed -> {
-              AdmissionCheck without = check(narrowed, proposal.replaces(), catalog, null);
+              AdmissionCheck without =
+                  check(
+                      new Proposal(narrowed, proposal.replaces(), proposal.maxShare()),
+                      catalog,
+                      null);
               return without.shortage(1) == null && without.share() <= proposal.maxShare();
             })
         .map(
@@ -264,17 +273,10 @@ public final class AdmissionPolicy {
 
   private AdmissionCheck check(
       Proposal proposal, Catalog catalog, AdmissionCheck.@Nullable Released released) {
-    return check(proposal.query(), proposal.replaces(), catalog, released);
-  }
-
-  private AdmissionCheck check(
-      Query query,
-      OptionalLong replaces,
-      Catalog catalog,
-      AdmissionCheck.@Nullable Released released) {
+    Query query = proposal.query();
     Reservations others = pricesFor(List.of(query), catalog);
-    if (replaces.isPresent()) {
-      long number = replaces.getAsLong();
+    if (proposal.replaces().isPresent()) {
+      long number = proposal.replaces().getAsLong();
       Reservations all = others;
       others = all.with(all.plan.asIfCancelled(number));
       released =
@@ -283,7 +285,8 @@ public final class AdmissionPolicy {
               all.plan.standing().stream()
                   .filter(each -> each.number() == number)
                   .mapToInt(each -> each.envelope().reserved().reserves())
-                  .reduce(0, (one, other) -> one | other));
+                  .reduce(0, (one, other) -> one | other),
+              proposal.least());
     }
     SampledInputs inputs =
         others.snapshot.sampledInputs.orCoarser(newestInputs, catalog.enrolled());

@@ -94,8 +94,7 @@ public final class BackupCommand {
       try {
         return BackupFile.document(
             BackupFile.withRevocations(
-                BackupFile.open(file, directory),
-                AuthorityOption.listIn(directory).read()));
+                BackupFile.open(file, directory), AuthorityOption.listIn(directory).read()));
       } catch (BackupFile.UnreadableException e) {
         throw new CommandException(ExitCodes.MALFORMED, String.valueOf(e.getMessage()));
       }

@@ -138,8 +138,7 @@ public final class MembersCommand {
       Path directory = authority.directory(client, List.of());
       List<Revocation> signed =
           AuthorityOption.sign(
-              directory,
-              needed.path(name).valueStream().map(JsonNode::asText).toList());
+              directory, needed.path(name).valueStream().map(JsonNode::asText).toList());
       ObjectNode body = object();
       ObjectNode signatures = body.putObject("revocations");
       signed.forEach(one -> signatures.put(one.hex(), one.signature()));

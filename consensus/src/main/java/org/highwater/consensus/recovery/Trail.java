@@ -28,8 +28,8 @@ public final class Trail {
   private static final int MAX_TERMS = 256;
 
   /**
-   * An applied command, and 64 bits of the hash of all up to it and of their verdicts. In a log that
-   * has a {@link ReceiptKey}, the lower 32 depend on the commands alone.
+   * An applied command, and 64 bits of the hash of all up to it and of their verdicts. In a log
+   * that has a {@link ReceiptKey}, the lower 32 depend on the commands alone.
    */
   public record Step(long term, long index, long hash) {
     private static final int BYTES = 3 * Long.BYTES;

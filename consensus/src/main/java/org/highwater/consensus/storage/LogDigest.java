@@ -199,7 +199,8 @@ public final class LogDigest {
     Trail.Step step = new Trail.Step(position.term(), index, ByteBuffer.wrap(hash).getLong());
     if (receiptKey != null) {
       CRC32C crc = new CRC32C();
-      crc.update(ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(commands).putLong(index).flip());
+      crc.update(
+          ByteBuffer.allocate(Integer.BYTES + Long.BYTES).putInt(commands).putLong(index).flip());
       crc.update(command);
       commands = (int) crc.getValue();
       step = step.withCommands(commands);

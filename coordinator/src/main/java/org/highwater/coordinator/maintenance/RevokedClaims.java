@@ -17,7 +17,8 @@ import org.highwater.state.model.StoredQuery;
  * Takes back the room that a stolen key's false traffic has taken. An envelope grows with the
  * traffic that switches claim, and never shrinks. So after a revocation, each query whose envelope
  * has grown far beyond the remaining switches' traffic gets a new version, which is priced afresh.
- * The query itself is unchanged, so its window goes on.
+ * The query itself is unchanged, so its window goes on. It keeps at least the envelope that it was
+ * admitted with, which is promised.
  *
  * <p>Every coordinator notes revocations, so that a new leader carries on. This class is not
  * thread-safe.
@@ -78,7 +79,11 @@ public final class RevokedClaims {
   private Optional<Command.Builder> renewal(StoredQuery stored, Catalog catalog) {
     PlannedQuery present = stored.planned();
     Proposal same =
-        new Proposal(present.query(), OptionalLong.of(stored.number()), Double.POSITIVE_INFINITY);
+        new Proposal(
+            present.query(),
+            OptionalLong.of(stored.number()),
+            Double.POSITIVE_INFINITY,
+            stored.newest().firstEnvelope());
     return admission.assess(same, catalog) instanceof Verdict.Admitted fresh
             && isFarAbove(present.envelope(), fresh.envelope())
         ? Optional.of(

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.OptionalLong;
+import org.highwater.admission.decision.Admission;
+import org.highwater.admission.decision.Proposal;
+import org.highwater.coordinator.maintenance.LeaderEdits;
 import org.highwater.coordinator.maintenance.RevokedClaims;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
 import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.model.StoredQuery;
 import org.junit.jupiter.api.Test;
 
 /** K-7. Envelopes that a stolen key's claims raised are priced afresh once it is revoked. */
@@ -39,6 +46,40 @@ class RevokedClaimsTest extends TwoNodes {
     assertThat(total(queries.get(0))).isLessThan(2 * honest);
     assertThat(total(queries.get(1))).isEqualTo(3 * honest);
     assertThat(claims.dueEdits(113)).isEmpty();
+  }
+
+  @Test
+  void aRevocationInAQuietHourLeavesTheEnvelopeThatWasStatedAtAdmission() throws IOException {
+    a.submit();
+    double quiet = total(a.get("/v1/queries/q-1").json());
+    Admission admission = a.backend.admissionWithFreshStats();
+    admitAgainFor(new Envelope(10 * quiet, quiet), admission);
+    raise(1, 100 * quiet);
+    RevokedClaims claims = new RevokedClaims(a.backend.state(), admission);
+    claims.follow(100);
+
+    a.revoke("abc");
+    claims.follow(110);
+    claims.dueEdits(112).forEach(a.periodicCommands::propose);
+    passEpochs(1);
+
+    JsonNode query = a.get("/v1/queries?pending=await").json().at("/queries/0");
+    assertThat(query.path("version").asInt()).isEqualTo(3);
+    assertThat(total(query)).isEqualTo(10 * quiet);
+  }
+
+  /** As an edit in a busier hour would. */
+  private void admitAgainFor(Envelope busy, Admission admission) throws IOException {
+    StoredQuery stored = a.backend.state().queries().find(1).orElseThrow();
+    Query query = stored.planned().query();
+    Verdict.Admitted now =
+        (Verdict.Admitted)
+            admission.assess(
+                new Proposal(query, OptionalLong.of(1), 1), a.backend.state().catalog());
+    Verdict.Admitted then = new Verdict.Admitted(now.envelope().raisedTo(busy), now.claim(), false);
+    a.periodicCommands.propose(LeaderEdits.of(stored, query, then, 0));
+    passEpochs(4);
+    a.get("/v1/queries?pending=await");
   }
 
   private static double total(JsonNode query) {

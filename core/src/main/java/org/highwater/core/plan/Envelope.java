@@ -26,6 +26,9 @@ public record Envelope(
     boolean samplesCoarsely,
     Reservation reserved,
     boolean earlyForAlerts) {
+  /** Holds no traffic. */
+  public static final Envelope NOTHING = new Envelope(0, 0);
+
   /** For traffic whose usual shape is that of the two limits. Switches see every packet. */
   public Envelope(double total, double busiestSwitch) {
     this(
