@@ -32,5 +32,5 @@ At first a person was their `preferred_username` or `email`. OpenID Connect Core
 I expected a migration of what people own, and none was needed: queries, lists and rules belong to teams, whose groups the provider gives at each sign-on.
 The name decided two things. Namesakes shared the limit of 100 tokens, so one could lock the other out, and the audit log could not tell them apart. Both now use `person_id`. Older tokens have none, keep working, and count against nobody until they expire.
 
-A provider may give a scope's claims only at UserInfo (Core 5.4). Asking it at every sign-on would add a request that can fail, so it is asked only if the ID token lacks a name or the groups. Its subject must be the ID token's, and the signed claims win.
+A provider may give a scope's claims only at UserInfo (Core 5.4). Asking it at every sign-on would add a request that can fail, so it is asked only if the ID token lacks a name or the groups. Its subject must be the ID token's, and the signed claims win. If only the name is lacking, a failure there does not stop the sign-on ([G-323](bugs/G-323-sign-on-fails-with-userinfo.md)).
 The client's secret was always sent as Basic. It is now sent in the body if the provider lists only that, and a provider that lists neither gets a clear error.

@@ -184,17 +184,25 @@ final class Provider {
       OIDCProviderMetadata provider, IDTokenClaimsSet claims, AccessToken access)
       throws IOException, GeneralException {
     URI endpoint = provider.getUserInfoEndpointURI();
-    if (endpoint == null
-        || (nameIn(claims).isPresent() && claims.getClaim(config.groupsClaim()) != null)) {
+    boolean hasGroups = claims.getClaim(config.groupsClaim()) != null;
+    if (endpoint == null || (hasGroups && nameIn(claims).isPresent())) {
       return new ClaimsSet();
     }
-    UserInfoResponse response =
-        UserInfoResponse.parse(send(new UserInfoRequest(endpoint, access).toHTTPRequest()));
-    if (!response.indicatesSuccess()) {
-      // The ID token may be enough, as it is where only the name is lacking.
-      if (claims.getClaim(config.groupsClaim()) != null) {
+    try {
+      return askUserInfo(new UserInfoRequest(endpoint, access), claims);
+    } catch (IOException | GeneralException | Problem failure) {
+      // Only the name is lacking, and the subject can stand for it.
+      if (hasGroups) {
         return new ClaimsSet();
       }
+      throw failure;
+    }
+  }
+
+  private UserInfo askUserInfo(UserInfoRequest request, IDTokenClaimsSet claims)
+      throws IOException, GeneralException {
+    UserInfoResponse response = UserInfoResponse.parse(send(request.toHTTPRequest()));
+    if (!response.indicatesSuccess()) {
       throw refusal(response.toErrorResponse().getErrorObject());
     }
     UserInfo info = response.toSuccessResponse().getUserInfo();

@@ -138,12 +138,23 @@ class ProviderTest {
     assertThatThrownBy(this::person).isInstanceOf(Problem.class).hasMessageContaining("UserInfo");
   }
 
-  @Test
-  void anIdTokenWithGroupsIsEnoughWhereUserInfoRefuses() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "200; {'sub': 'u-1', 'email': 'bo@example.net'}; bo@example.net",
+        "200; {'sub': 'u-2', 'email': 'bo@example.net'}; u-1",
+        "200; not JSON; u-1",
+        "403; {}; u-1",
+        "503; {}; u-1"
+      },
+      quoteCharacter = '"')
+  void anIdTokenWithGroupsAndNoNameIsEnoughWhateverUserInfoSays(
+      int status, String json, String name) throws Exception {
     discover(", 'userinfo_endpoint': 'URL/me'");
-    served.put("/me", new Served(403, "{}"));
+    served.put("/me", new Served(status, json.replace('\'', '"')));
     issueTokenWith("groups", "noc");
-    assertThat(person().groups()).containsExactly("noc");
+    assertThat(person()).isEqualTo(new Provider.Person(issuer + " u-1", name, List.of("noc")));
   }
 
   @Test
