@@ -16,4 +16,4 @@ The dialog holds the mitigation as it was when the button was pressed. If that c
 
 ## Test
 
-`ConsoleRoutesIT`, with a real `mitigate` and GoBGP.
+`ConsoleRoutesIT`, with a real `mitigate` and GoBGP, and `AlertDeliveryTest.ofTwoOppositeDecisionsOnOneVersionAtTwoCoordinatorsTheSecondIsRefused`.

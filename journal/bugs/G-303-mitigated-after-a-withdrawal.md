@@ -1,6 +1,6 @@
 # G-303. An incident stayed "mitigated" after its route was withdrawn
 
-**Fixed.** `mitigated` describes the present, or the end of an ended incident.
+**Fixed.** An incident's badges describe the present, or the end of an ended incident.
 
 ## How it showed
 
@@ -14,6 +14,9 @@ Found by a model that used the console in a browser, as an operator would. A rou
 
 The API gives `route_states`: those in force now, or for an ended incident from when it was last seen. The console shows a badge for each. A full record of routes now drops its oldest ended entry, so that it always has the present state.
 
+For an open incident, the API's `mitigated` now says whether a route is announced now, since a program that watches for unmitigated attacks had the same fault. For an ended one it keeps its documented meaning, that a route ever was.
+The first fix changed that too, which would have altered programs' counts of past attacks and gained them nothing that `route_states` does not give. `incident list` shows both.
+
 ## Test
 
-`IncidentsTest.anIncidentIsMitigatedOnlyIfARouteStandsNowOrStoodAtItsEnd` and `ConsoleRoutesIT`.
+`IncidentsTest.routeStatesAreThoseOfNowOrOfTheEndAndAnEndedIncidentRemembersThatItWasMitigated` and `ConsoleRoutesIT`.

@@ -12,7 +12,7 @@ The file had the API's values, with rates only for the estimates.
 
 ## Fix
 
-It gains the columns `key`, `rate_threshold`, `best_rank`, `worst_rank` and `keys_in_answer`, and keeps the others. During a search the button says how many rows it saves, and so does the name of the file.
+It gains the columns `key`, `rate_threshold`, `best_rank`, `worst_rank` and `keys_in_answer`, after the others, which keep their places. During a search the button says how many rows it saves, and so does the name of the file.
 
 ## Test
 

@@ -12,8 +12,8 @@ The list held every standing query, and was drawn anew at each change. A browser
 
 ## Fix
 
-A query that has ended meanwhile stays chosen, and the coordinator refuses it by name.
+A query that has ended meanwhile stays chosen, and the coordinator refuses it by name. The API refuses a rule on a follow-up with a 409. It checks before the log, since a query never changes its owner, so old logs replay as they did.
 
 ## Test
 
-`ConsoleClaimsIT.aNewRuleIsNotOfferedAnIncidentsFollowUpsAndKeepsTheQueryThatWasChosen`.
+`ConsoleClaimsIT.aNewRuleIsNotOfferedAnIncidentsFollowUpsAndKeepsTheQueryThatWasChosen` and `IncidentsTest.aRuleOnAFollowUpIsRefusedSinceItWouldEndWithTheIncident`.

@@ -17,7 +17,7 @@ const timeOf = (text) => clock(Date.parse(text));
 const intervalOf = ({ lower, upper, unit }) => (upper === null ? `at least ${rate(lower, unit)}` : lower === upper ? 'exact' : `${rate(lower, unit)} to ${rate(upper, unit)}`);
 
 /** A peak is only a floor if it counts a part of the target, or of the switches. */
-export const peakOf = ({ peak, missing_switches: missing }) => `${peak.upper === null || missing ? '≥ ' : ''}${rate(peak.value, peak.unit)}`;
+export const peakOf = ({ peak, missing_switches: missing }) => (peak.upper === null || missing ? `≥ ${rate(peak.lower, peak.unit)}` : rate(peak.value, peak.unit));
 
 export const StateBadges = ({ incident }) => html`
   <div class="badges">

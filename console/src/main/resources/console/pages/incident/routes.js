@@ -61,6 +61,7 @@ export function Mitigations({ incident, me }) {
             <${RouteState} state=${one.state} />
             <code class="grow">${one.routes.join('; ') || one.key}</code>
             ${one.state === 'unconfirmed' && html`<small>The destination ${one.destination} no longer confirms this route. Check that mitigate and gobgpd are running.</small>`}
+            ${one.decision && html`<small>${one.decision} by ${one.decided_by}</small>`}
             ${one.trouble && html`<small>${one.trouble}</small>`}
             ${mayChange(me, one.owner) && html`<button onClick=${() => setSeen(one)}>${verbFor(one)}</button>`}
           </div>

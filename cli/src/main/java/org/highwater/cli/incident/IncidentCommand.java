@@ -78,19 +78,8 @@ public final class IncidentCommand {
                   Column.text("VECTOR", "vector"),
                   Column.yesOrNo("MITIGATED", "mitigated")));
       if (output.isForPeople()) {
-        incidents.forEach(
-            incident ->
-                incident
-                    .withObjectProperty("peak")
-                    .put(
-                        "value",
-                        (incident.at("/peak/upper").isNull() ? "at least " : "")
-                            + IncidentReport.figure(incident.path("peak"), "value")));
+        incidents.forEach(incident -> putInWords((ObjectNode) incident));
         columns.add(Column.text("ROUTES", "route_states"));
-        for (JsonNode incident : incidents) {
-          Stream<String> states = incident.path("route_states").valueStream().map(JsonNode::asText);
-          ((ObjectNode) incident).put("route_states", states.collect(Collectors.joining(", ")));
-        }
       } else {
         columns.add(Column.text("UNIT", "peak/unit"));
       }
@@ -99,6 +88,20 @@ public final class IncidentCommand {
         output.note("There may be more: raise --limit.");
       }
       return 0;
+    }
+
+    /** A peak is only a floor if it counts a part of the target, or of the switches. */
+    private static void putInWords(ObjectNode incident) {
+      ObjectNode peak = incident.withObjectProperty("peak");
+      boolean isFloor =
+          peak.path("upper").isNull() || incident.path("missing_switches").asInt() > 0;
+      peak.put(
+          "value",
+          isFloor
+              ? "at least " + IncidentReport.figure(peak, "lower")
+              : IncidentReport.figure(peak, "value"));
+      Stream<String> states = incident.path("route_states").valueStream().map(JsonNode::asText);
+      incident.put("route_states", states.collect(Collectors.joining(", ")));
     }
   }
 

@@ -98,7 +98,7 @@ final class RouteCommands {
       // Announced routes go last, since the room that they leave would go to the others.
       List<String> ids =
           read(client, chosen(client)).stream()
-              .sorted(Comparator.comparing(one -> one.path("state").asText().equals("announced")))
+              .sorted(Comparator.comparing(Decide::holdsRoutes))
               .map(one -> one.path("id").asText())
               .toList();
       if (ids.isEmpty()) {
@@ -123,6 +123,11 @@ final class RouteCommands {
         }
         LockSupport.parkNanos(POLL.toNanos());
       }
+    }
+
+    /** An unconfirmed route may still stand, and otherwise returns with its next renewal. */
+    static boolean holdsRoutes(JsonNode mitigation) {
+      return Set.of("announced", "unconfirmed").contains(mitigation.path("state").asText());
     }
 
     /** An alert that is resolved meanwhile does not keep the others from their decision. */
@@ -189,7 +194,7 @@ final class RouteCommands {
               .flatMap(one -> one.path("routes").valueStream())
               .collect(Collectors.toSet());
       String keepers =
-          read(client, one -> one.path("state").asText().equals("announced")).stream()
+          read(client, Decide::holdsRoutes).stream()
               .filter(one -> one.path("routes").valueStream().anyMatch(routes::contains))
               .map(
                   one ->

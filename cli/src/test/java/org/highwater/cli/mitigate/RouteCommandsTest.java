@@ -21,16 +21,24 @@ class RouteCommandsTest {
       """
       {"mitigations": [
         {"id": "m1", "rule": "a-1", "key": "192.0.2.1", "state": "withdrawn", "routes": ["192.0.2.1/32"]},
-        {"id": "m2", "rule": "a-2", "key": "%1$s", "state": "announced", "routes": ["%1$s"]}]}
+        {"id": "m2", "rule": "a-2", "key": "%1$s", "state": "%2$s", "routes": ["%1$s"]}]}
       """;
 
   private final StringWriter printed = new StringWriter();
+  private String otherState = "announced";
 
   @Test
   void aWithdrawalFailsOnlyIfAnotherKeyKeepsItsRoute() throws IOException {
     assertThat(withdrawBeside("192.0.2.2/32", null)).isZero();
     assertThatThrownBy(() -> withdrawBeside("192.0.2.1/32", null))
         .hasMessageContaining("stays announced for '192.0.2.1/32' of rule a-2");
+  }
+
+  @Test
+  void aWithdrawalFailsIfAnotherKeysUnconfirmedRouteMayStillStand() {
+    otherState = "unconfirmed";
+    assertThatThrownBy(() -> withdrawBeside("192.0.2.1/32", null))
+        .hasMessageContaining("'192.0.2.1/32' of rule a-2");
   }
 
   @Test
@@ -47,7 +55,9 @@ class RouteCommandsTest {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(REPLY.formatted(announced).getBytes(UTF_8));
+            exchange
+                .getResponseBody()
+                .write(REPLY.formatted(announced, otherState).getBytes(UTF_8));
           }
         });
     server.start();

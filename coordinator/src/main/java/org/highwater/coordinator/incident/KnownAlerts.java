@@ -3,6 +3,7 @@ package org.highwater.coordinator.incident;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class KnownAlerts {
   private final Set<Long> rulesWithRoutes = new TreeSet<>();
   private final Map<Name, Long> resolvedEpochs = new HashMap<>();
   private final Map<Name, List<IncidentRoute>> routes = new HashMap<>();
+  private final Set<Name> leftOut = new HashSet<>();
 
   static KnownAlerts in(ClusterState state, Function<AlertRule, AlertProgress> progressOf) {
     KnownAlerts known = new KnownAlerts();
@@ -82,6 +84,10 @@ final class KnownAlerts {
     }
     if (progress.getRoutesCount() > 0) {
       rulesWithRoutes.add(rule.getNumber());
+      progress
+          .getRefusalsMap()
+          .keySet()
+          .forEach(key -> leftOut.add(new Name(rule.getNumber(), key)));
     }
     for (EndedIncident ended : progress.getEndedList()) {
       addAlert(rule, ended.getKey(), ended.getSinceEpoch(), ended.getResolvedEpoch());
@@ -159,6 +165,14 @@ final class KnownAlerts {
   /** Whether it has routes, or may get some while it goes on firing. */
   boolean asksForRoutes(Name alert) {
     return rulesWithRoutes.contains(alert.rule()) && resolvedEpochs.getOrDefault(alert, -1L) == 0;
+  }
+
+  /**
+   * Whether it was refused a route though its rule has some, as at the limit on routes. A rule that
+   * never gets any, such as one on wide prefixes, leaves the routes to other rules.
+   */
+  boolean isLeftOut(Name alert) {
+    return leftOut.contains(alert);
   }
 
   /** Without their times. */

@@ -245,6 +245,12 @@ final class LiveIncident {
     if (open != isOpen()) {
       record.setClosedEpoch(open ? 0 : epoch);
     }
+    if (open) {
+      record.setLacksRoutes(
+          record.getAlertsList().stream()
+              .filter(alert -> !alert.getIndirect() && alert.getResolvedEpoch() == 0)
+              .anyMatch(alert -> known.isLeftOut(KnownAlerts.Name.of(alert))));
+    }
     for (int i = 0; i < record.getRoutesCount(); i++) {
       IncidentRoute held = record.getRoutes(i);
       if (held.getUntilMs() == 0 && routes.remove(textAndStateOf(held)) == null) {

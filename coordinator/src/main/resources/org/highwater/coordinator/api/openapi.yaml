@@ -1167,8 +1167,8 @@ components:
         mitigated: {type: boolean, description: "For an open incident, whether a route is announced now. For an ended one, whether a route ever was."}
         route_states:
           type: array
-          description: The states of its routes now, or for an ended incident from when it was last seen.
-          items: {enum: [announced, unconfirmed, awaiting_approval, withdrawn, dry_run]}
+          description: The states of its routes now, or for an ended incident from when it was last seen. It has refused if a rule that has routes got none for one of the incident's keys.
+          items: {enum: [announced, unconfirmed, awaiting_approval, withdrawn, dry_run, refused]}
         missing_switches: {type: integer, description: "The most switches that one of its answers lacked. Its figures leave those out, so the true peak may be higher."}
         series:
           type: array

@@ -98,17 +98,29 @@ class IncidentsTest extends TwoNodes {
       long closedEpoch, long untilSeconds, boolean announced, boolean mitigated) {
     IncidentRoute.Builder route =
         IncidentRoute.newBuilder().setFromMs(2_501_000).setUntilMs(1000 * untilSeconds);
-    RecordIncidents.Builder one =
-        RecordIncidents.newBuilder()
-            .setVersion(a.backend.state().incidents().version())
-            .addIncidents(incident(5, "192.0.2.1").setClosedEpoch(closedEpoch).addRoutes(route));
-    a.log()
-        .append(Command.newBuilder().setRecordIncidents(one).build().toByteArray(), Duration.ZERO)
-        .join();
-    JsonNode incident = b.get("/v1/incidents/i-5").json();
+    JsonNode incident =
+        recorded(incident(5, "192.0.2.1").setClosedEpoch(closedEpoch).addRoutes(route));
     assertThat(incident.path("route_states").toString())
         .isEqualTo(announced ? "[\"announced\"]" : "[]");
     assertThat(incident.path("mitigated").asBoolean()).isEqualTo(mitigated);
+  }
+
+  @Test
+  void routeStatesSayThatSomeKeysWereRefused() {
+    Incident.Builder carpet =
+        incident(5, "192.0.2.0/24").addRoutes(IncidentRoute.newBuilder()).setLacksRoutes(true);
+    assertThat(recorded(carpet).path("route_states")).hasToString("[\"announced\",\"refused\"]");
+  }
+
+  private JsonNode recorded(Incident.Builder incident) {
+    RecordIncidents.Builder one =
+        RecordIncidents.newBuilder()
+            .setVersion(a.backend.state().incidents().version())
+            .addIncidents(incident);
+    a.log()
+        .append(Command.newBuilder().setRecordIncidents(one).build().toByteArray(), Duration.ZERO)
+        .join();
+    return b.get("/v1/incidents/i-" + incident.getNumber()).json();
   }
 
   @Test

@@ -44,6 +44,7 @@ class IncidentTrackerTest {
   private IncidentTracker tracker = new IncidentTracker(List.of(), 0);
   private long epoch = 1_000;
   private Map<String, RouteReport> routes = Map.of();
+  private Map<String, String> refusals = Map.of();
 
   @ParameterizedTest
   @CsvSource({"dst_ip, 0, true", "dst_ip, 1000, false", "dst_ip/29, 0, false"})
@@ -65,6 +66,23 @@ class IncidentTrackerTest {
     routes = Map.of("198.18.16.0/32", RouteReport.getDefaultInstance());
     run(2, new Flood("198.18.16.0/26", 64_000), new Flood("198.18.16.64/27", 32_000));
     assertThat(only().getAlertsList()).hasSize(96);
+  }
+
+  @Test
+  void aCarpetLacksRoutesWhileSomeOfItsHostsAreRefusedWhatOthersGet() {
+    keys = List.of("dst_ip");
+    Flood carpet = new Flood("198.18.16.0/29", 8_000);
+    refusals = Map.of("198.18.16.7/32", "the limit of 7 routes is reached");
+    run(2, carpet);
+    assertThat(only().getLacksRoutes()).as("under a rule that gets no routes at all").isFalse();
+
+    routes = Map.of("198.18.16.0/32", RouteReport.getDefaultInstance());
+    run(1, carpet);
+    assertThat(only().getLacksRoutes()).isTrue();
+
+    refusals = Map.of();
+    run(1, carpet);
+    assertThat(only().getLacksRoutes()).isFalse();
   }
 
   @Test
@@ -332,6 +350,7 @@ class IncidentTrackerTest {
     firing.values().removeIf(track -> track.getListedEpoch() + HOLD_DOWN <= epoch);
     return AlertProgress.newBuilder()
         .putAllRoutes(routes)
+        .putAllRefusals(refusals)
         .addAllTracks(
             firing.entrySet().stream()
                 .filter(one -> one.getKey().rule() == answer.query())

@@ -54,7 +54,11 @@ final class IncidentViews {
                 "mitigated",
                 isOpen ? states.contains(RouteReport.State.ANNOUNCED) : wasEverAnnounced(incident))
             .put("missing_switches", MissingSwitches.mostIn(incident));
-    states.stream().map(IncidentViews::nameOf).forEach(json.putArray("route_states")::add);
+    ArrayNode routeStates = json.putArray("route_states");
+    states.stream().map(IncidentViews::nameOf).forEach(routeStates::add);
+    if (incident.getLacksRoutes()) {
+      routeStates.add("refused");
+    }
     ObjectNode target = json.putObject("target");
     for (int i = 0; i < incident.getTargetFieldsCount(); i++) {
       target.put(incident.getTargetFields(i), incident.getTargetValues(i));
