@@ -17,7 +17,9 @@ Now the rule's owner must own the query and its lists, so there is nothing to ju
 
 A stored rule on a share keeps working, and does not hold up the upgrade. An edit is refused only for a fault that it adds, and a destination's rules are checked only when its kind changes. Otherwise one old rule would have prevented a change of `mitigate`'s secret.
 
-The coordinators cannot tell a `mitigate` that was set up as an Alertmanager. So alerts to that kind name any other owners, and `mitigate` holds those routes for approval.
+The coordinators cannot tell a `mitigate` that was set up as an Alertmanager. So alerts to that kind say why their rule would have been refused, and `mitigate` holds those routes for approval. At first they named only other owners ([A-1202](bugs/A-1202-undeclared-mitigate-obeys-a-share.md)).
+
+A threshold that admission chose is [refused too](bugs/A-1201-chosen-threshold-drives-routes.md).
 
 ## A flood on one host
 
@@ -30,4 +32,4 @@ With rules for hosts and for /20s, a flood on one host [discarded the /20](bugs/
 | Refuse the prefix while a host's route stands | When a host's short hold-down ends, the prefix's long one would announce it, after the flood. One host that fired late would also lift a real spread flood's route. |
 | **Hold the prefix for approval, for its alert's whole life, if a part of it fired no later** | Chosen. It errs towards dropping less, and a person can overrule it. |
 
-If the prefix's alert arrives first, as when only its query has early notices, its route stands until the host's arrives with the same epoch's answer. `mitigate list` shows that change only at the next renewal, within a minute. A `mitigate` that restarts after the host's alert has ended no longer knows of it.
+As first built, that left a prefix's route standing if its alert came first, or began one epoch sooner. [A-1203](bugs/A-1203-prefix-fires-before-its-host.md) has the options for that. A `mitigate` that restarts after the host's alert has ended no longer knows of it.

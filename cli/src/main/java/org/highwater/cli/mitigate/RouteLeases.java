@@ -21,6 +21,7 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.route.KeyTraffic;
 import org.highwater.core.route.RouteMatch;
 import org.highwater.core.route.RouteRefusedException;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.message.RouteReport;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * the next renewal.
  *
  * <p>A flood on one host also fires the rules for the prefixes around it. So a prefix's routes
- * await approval, for as long as its alert fires, if an alert for a part of it began no later.
+ * await approval, for as long as its alert fires, if an alert for a part of it began at most an
+ * epoch later. A flood's first epoch is seldom whole.
  */
 final class RouteLeases {
   /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */
@@ -68,7 +70,7 @@ final class RouteLeases {
       return other.targets.stream()
               .anyMatch(
                   part -> targets.stream().anyMatch(all -> all.covers(part) && !all.equals(part)))
-          && !other.start().isAfter(start())
+          && !other.start().isAfter(start().plusMillis(Epochs.LENGTH_MS))
           && KeyTraffic.mayOverlap(note("traffic"), other.note("traffic"));
     }
   }

@@ -60,12 +60,13 @@ record RoutePolicy(
 
   /**
    * What the alert's routes are to be, by what an operator has decided. They also need approval if
-   * the coordinator says that other owners can change what the rule fires on.
+   * the coordinator says that their rule is unsafe.
    *
    * @param isExplained whether a narrower alert may account for its traffic
    */
   RouteReport.State stateFor(JsonNode alert, boolean isExplained) {
-    boolean waits = awaitsApproval || isExplained || alert.path("annotations").has("other_owners");
+    boolean waits =
+        awaitsApproval || isExplained || alert.path("annotations").has("unsafe_for_routes");
     return switch (alert.at("/annotations/decision").asText()) {
       case "approved" -> RouteReport.State.ANNOUNCED;
       case "" -> waits ? RouteReport.State.AWAITING_APPROVAL : RouteReport.State.ANNOUNCED;

@@ -191,7 +191,7 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
         if (wanted != null
             && to.path("name").equals(rule.path("destination"))
             && action.name().equalsIgnoreCase(to.path("kind").asText())) {
-          List<String> objections = action.objectionsTo(wanted.draft());
+          List<String> objections = action.objectionsTo(wanted);
           if (!objections.isEmpty()) {
             throw new CommandException(
                 describe(rule)

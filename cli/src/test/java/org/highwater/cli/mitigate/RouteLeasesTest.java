@@ -114,12 +114,21 @@ class RouteLeasesTest {
   }
 
   @Test
+  void aHostThatPassesItsThresholdOnlyInItsFloodsFirstWholeEpochHoldsThePrefixBack()
+      throws IOException {
+    ArrayNode host = alert(VICTIM, FIRING);
+    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(5).toString());
+    leases(RouteAction.BLACKHOLE).accept(host.addAll(alert(AROUND, FIRING)), NOW.plusSeconds(10));
+    assertThat(routes).containsExactly("203.0.113.5/32");
+  }
+
+  @Test
   void aSpreadFloodKeepsItsRouteWhenAHostInsideItFiresLater() throws IOException {
     RouteLeases leases = leases(RouteAction.BLACKHOLE);
     leases.accept(alert(AROUND, FIRING), NOW);
     ArrayNode host = alert(VICTIM, FIRING);
-    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(5).toString());
-    leases.accept(host, NOW.plusSeconds(10));
+    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(10).toString());
+    leases.accept(host, NOW.plusSeconds(15));
     assertThat(routes).containsExactlyInAnyOrder("203.0.113.0/25", "203.0.113.5/32");
   }
 
@@ -134,7 +143,8 @@ class RouteLeasesTest {
   @Test
   void aRuleThatOtherOwnersCanSteerDropsNothingUntilItIsApproved() throws IOException {
     RouteLeases leases = leases(RouteAction.BLACKHOLE);
-    ArrayNode alerts = decided(alert(VICTIM, FIRING), "other_owners", "the query belongs to bob");
+    ArrayNode alerts =
+        decided(alert(VICTIM, FIRING), "unsafe_for_routes", "the query belongs to bob");
     assertThat(leases.accept(alerts, NOW).toString()).contains("awaiting_approval");
     assertThat(routes).isEmpty();
     leases.accept(decided(alerts, "decision", "approved"), NOW);

@@ -17,9 +17,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.query.QueryRequest;
+import org.highwater.core.route.RouteAction;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.alert.RuleOwnership;
@@ -32,6 +35,7 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.FormerWebhook;
+import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.process.PeriodicTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -101,7 +105,7 @@ public final class Alerter implements AutoCloseable {
         new WebhookClient(
             () -> Math.max(0, fleet.clockDisagreementMs()),
             () -> log.cluster().orElse(""),
-            this::otherOwnersOf);
+            this::hazardsOf);
     this.routes = new RouteWatch(webhooks::standingRoutes);
     this.meters = new DeliveryQueue.Meters(metrics);
   }
@@ -250,18 +254,20 @@ public final class Alerter implements AutoCloseable {
     return delivery;
   }
 
-  private List<String> otherOwnersOf(Alert alert) {
-    return state
-        .queries()
-        .find(alert.rule().getQuery())
-        .map(
-            stored ->
-                RuleOwnership.objections(
-                    alert.rule().getOwner(),
-                    stored.owner(),
-                    alert.query(),
-                    state.queries().lists()::find))
-        .orElse(List.of());
+  /** An alert is judged by the version of its query that last listed its key. */
+  private List<String> hazardsOf(Alert alert) {
+    StoredQuery stored = state.queries().find(alert.rule().getQuery()).orElse(null);
+    if (stored == null || !alert.isAboutKey()) {
+      return List.of();
+    }
+    QueryRequest request = stored.versionAt(alert.track().getListedEpoch()).request();
+    List<String> owners =
+        RuleOwnership.objections(
+            alert.rule().getOwner(),
+            stored.owner(),
+            request.draft(),
+            state.queries().lists()::find);
+    return Stream.concat(RouteAction.hazardsOf(request).stream(), owners.stream()).toList();
   }
 
   /** An operator may be waiting to see these. */

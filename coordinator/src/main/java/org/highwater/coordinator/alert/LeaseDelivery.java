@@ -4,9 +4,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.highwater.core.query.Field;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -49,7 +53,8 @@ final class LeaseDelivery extends DeliveryQueue {
   }
 
   @Override
-  void step(AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
+  void step(AlertDestination destination, List<AlertRule> saved, AnswerReader reader, long nowMs) {
+    List<AlertRule> rules = AlertState.announcesRoutes(destination) ? withHostsFirst(saved) : saved;
     if (attempt != null && attempt.isDone()) {
       WebhookClient.Result result = attempt.join();
       if (result.trouble().isEmpty()) {
@@ -75,6 +80,48 @@ final class LeaseDelivery extends DeliveryQueue {
       }
     }
     lookAhead(rules, reader);
+  }
+
+  /**
+   * A flood on one host also fires the rules for the prefixes around it, and {@code mitigate} holds
+   * their routes back only once it has the host's alert. So a rule waits an epoch longer than its
+   * owner's quickest rule for each longer prefix.
+   */
+  private List<AlertRule> withHostsFirst(List<AlertRule> rules) {
+    Map<String, NavigableMap<Integer, List<AlertRule>>> byOwnerAndLength = new HashMap<>();
+    for (AlertRule rule : rules) {
+      prefixLengthOf(rule)
+          .ifPresent(
+              length ->
+                  byOwnerAndLength
+                      .computeIfAbsent(rule.getOwner(), owner -> new TreeMap<>())
+                      .computeIfAbsent(length, first -> new ArrayList<>())
+                      .add(rule));
+    }
+    Map<Long, AlertRule> delayed = new HashMap<>();
+    for (NavigableMap<Integer, List<AlertRule>> byLength : byOwnerAndLength.values()) {
+      int leastEpochs = 0;
+      for (List<AlertRule> alike : byLength.reversed().values()) {
+        int quickest = Integer.MAX_VALUE - 1;
+        for (AlertRule rule : alike) {
+          int epochs = Math.max(leastEpochs, rule.getForEpochs());
+          delayed.put(rule.getNumber(), rule.toBuilder().setForEpochs(epochs).build());
+          quickest = Math.min(quickest, epochs);
+        }
+        leastEpochs = quickest + 1;
+      }
+    }
+    return rules.stream().map(rule -> delayed.getOrDefault(rule.getNumber(), rule)).toList();
+  }
+
+  /** The sum of both families' lengths of its destinations, if the rule can still raise keys. */
+  private Optional<Integer> prefixLengthOf(AlertRule rule) {
+    return state.queries().find(rule.getQuery()).stream()
+        .filter(stored -> stored.isStanding() && AlertState.isStanding(rule) && rule.getOnKeys())
+        .flatMap(stored -> stored.newest().query().key().stream())
+        .filter(part -> part.field() == Field.DST_IP && !part.isLabel())
+        .map(part -> part.v4Length() + part.v6Length())
+        .findFirst();
   }
 
   private List<Alert> dueRepeats(long nowMs) {

@@ -194,7 +194,7 @@ public final class Payloads {
       List<Alert> alerts,
       Map<Integer, String> deviceNames,
       String cluster,
-      Function<Alert, List<String>> otherOwners,
+      Function<Alert, List<String>> hazards,
       long nowMs) {
     ArrayNode list = JsonNodeFactory.instance.arrayNode();
     for (Alert alert : alerts) {
@@ -216,9 +216,9 @@ public final class Payloads {
               .put("summary", alert.summary(deviceNames))
               .put("incident", alert.incident())
               .put("cluster", cluster);
-      List<String> others = otherOwners.apply(alert);
-      if (!others.isEmpty()) {
-        annotations.put("other_owners", String.join(", and ", others));
+      List<String> reasons = hazards.apply(alert);
+      if (!reasons.isEmpty()) {
+        annotations.put("unsafe_for_routes", String.join(", and ", reasons));
       }
       if (!alert.track().getTraffic().isEmpty()) {
         annotations.put("traffic", alert.track().getTraffic());

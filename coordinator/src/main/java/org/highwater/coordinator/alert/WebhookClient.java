@@ -9,6 +9,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -63,12 +64,21 @@ public final class WebhookClient {
    * How an attempt ended.
    *
    * @param trouble what went wrong, or nothing. Viewers see it, so it omits the URL
+   * @param wasTooLarge whether the destination refused the request's size, or ran out of time
    * @param refusals why accepted alerts got no routes, by their incidents
    * @param routes what was done for the others
    */
-  record Result(String trouble, Map<String, String> refusals, Map<String, RouteReport> routes) {
+  record Result(
+      String trouble,
+      boolean wasTooLarge,
+      Map<String, String> refusals,
+      Map<String, RouteReport> routes) {
     static Result failed(String trouble) {
-      return new Result(trouble, Map.of(), Map.of());
+      return failed(trouble, false);
+    }
+
+    static Result failed(String trouble, boolean wasTooLarge) {
+      return new Result(trouble, wasTooLarge, Map.of(), Map.of());
     }
   }
 
@@ -77,19 +87,17 @@ public final class WebhookClient {
 
   private final LongSupplier votersAheadMs;
   private final Supplier<String> cluster;
-  private final Function<Alert, List<String>> otherOwners;
+  private final Function<Alert, List<String>> hazards;
 
   /**
    * @param votersAheadMs is added to each lease, which by the switches' clocks could arrive expired
    * @param cluster gives the cluster's id
-   * @param otherOwners says who else can change what an alert's rule fires on
+   * @param hazards says why routes for an alert could drop the wrong traffic
    */
   WebhookClient(
-      LongSupplier votersAheadMs,
-      Supplier<String> cluster,
-      Function<Alert, List<String>> otherOwners) {
+      LongSupplier votersAheadMs, Supplier<String> cluster, Function<Alert, List<String>> hazards) {
     this.cluster = cluster;
-    this.otherOwners = otherOwners;
+    this.hazards = hazards;
     this.votersAheadMs = votersAheadMs;
   }
 
@@ -133,7 +141,7 @@ public final class WebhookClient {
           post(
               to,
               leasesUrl,
-              Payloads.alertmanager(alerts, deviceNames, cluster.get(), otherOwners, leasedAtMs));
+              Payloads.alertmanager(alerts, deviceNames, cluster.get(), hazards, leasedAtMs));
       case Destination.Mitigator _ ->
           postOnceItReplies(
               to,
@@ -187,7 +195,7 @@ public final class WebhookClient {
             .POST(BodyPublishers.ofString(body.toString()));
     return exchange(to, request)
         .thenApply(WebhookClient::resultOf)
-        .exceptionally(failure -> Result.failed(describe(failure)));
+        .exceptionally(WebhookClient::failureOf);
   }
 
   private CompletableFuture<HttpResponse<byte[]>> exchange(
@@ -219,7 +227,9 @@ public final class WebhookClient {
 
   private static Result resultOf(HttpResponse<byte[]> reply) {
     if (reply.statusCode() / 100 != 2) {
-      return Result.failed("it replied " + reply.statusCode());
+      return Result.failed(
+          "it replied " + reply.statusCode(),
+          reply.statusCode() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE);
     }
     Map<String, String> refusals = new HashMap<>();
     Map<String, RouteReport> routes = new HashMap<>();
@@ -230,7 +240,7 @@ public final class WebhookClient {
         refusals.put(outcome.getKey(), shortText(outcome.getValue()));
       }
     }
-    return new Result("", refusals, routes);
+    return new Result("", false, refusals, routes);
   }
 
   private static RouteReport reportOf(JsonNode json) {
@@ -253,14 +263,15 @@ public final class WebhookClient {
     return json.asText().substring(0, Math.min(json.asText().length(), MAX_REASON_CHARS));
   }
 
-  private static String describe(Throwable failure) {
+  private static Result failureOf(Throwable failure) {
     Throwable cause = failure.getCause() == null ? failure : failure.getCause();
     if (cause instanceof TimeoutException) {
-      return "no reply in " + TIMEOUT_SECONDS + " s";
+      return Result.failed("no reply in " + TIMEOUT_SECONDS + " s", true);
     }
     if (cause instanceof SSLException) {
-      return "TLS failed: is its certificate trusted, in date and for this host?";
+      return Result.failed("TLS failed: is its certificate trusted, in date and for this host?");
     }
-    return cause instanceof ConnectException ? "cannot connect" : cause.getClass().getSimpleName();
+    return Result.failed(
+        cause instanceof ConnectException ? "cannot connect" : cause.getClass().getSimpleName());
   }
 }

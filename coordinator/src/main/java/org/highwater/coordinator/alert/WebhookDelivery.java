@@ -56,7 +56,7 @@ final class WebhookDelivery extends DeliveryQueue {
       follow(rules, reader);
     }
     if (attempt != null && attempt.isDone()) {
-      settle(destination, attempt.join().trouble(), nowMs);
+      settle(destination, attempt.join(), nowMs);
       attempt = null;
     }
     if (attempt == null && maySendAt(nowMs)) {
@@ -101,11 +101,17 @@ final class WebhookDelivery extends DeliveryQueue {
     }
   }
 
-  /** A webhook that accepts a full request is behind, so its next may be twice as large. */
-  private void settle(AlertDestination destination, String trouble, long nowMs) {
-    if (!trouble.isEmpty()) {
-      batchAlerts = BATCH_ALERTS;
-      noteFailure(destination, trouble, nowMs);
+  /**
+   * A webhook that accepts a full request is behind, so its next may be twice as large. A request
+   * that was too large for it is halved, or it would block the queue for good.
+   */
+  private void settle(AlertDestination destination, WebhookClient.Result result, long nowMs) {
+    if (!result.trouble().isEmpty()) {
+      batchAlerts =
+          result.wasTooLarge()
+              ? Math.max(1, alertsInAttempt / 2)
+              : Math.min(batchAlerts, BATCH_ALERTS);
+      noteFailure(destination, result.trouble(), nowMs);
       return;
     }
     meters.sent.increment(alertsInAttempt);

@@ -133,6 +133,31 @@ class RouteRulesTest extends TwoNodes {
   }
 
   @Test
+  void anEditCannotLeaveTheThresholdOfRoutesToAdmission() {
+    assertRefused(edit(desk, "q-1", "\"threshold\": null"), "left to admission");
+    assertThat(edit(desk, "q-1", "\"epsilon\": null").number("version")).isEqualTo(2);
+  }
+
+  @Test
+  void aChosenThresholdDrivesNoRoutesUntilAStatedOneIsInForce() {
+    submit(desk, "SELECT dst_ip BY SUM(bytes)");
+    assertRefused(addRule(desk, "q-2", "bgp"), "left to admission");
+    assertThat(edit(desk, "q-2", "\"name\": \"other\"").status()).isEqualTo(200);
+    assertRefused(addRule(desk, "q-2", "bgp"), "left to admission");
+
+    long stated = edit(desk, "q-2", LOWER).number("from_epoch");
+    assertThat(addRule(desk, "q-2", "bgp").number("next_epoch")).isEqualTo(stated);
+  }
+
+  @Test
+  void aRouteRuleReadsNoAnswerToTheShareThatAnEditHasJustReplaced() {
+    submit(desk, "SELECT dst_ip HAVING SUM(bytes) > 5% WITHIN 20%");
+    passEpochs(3);
+    long stated = edit(desk, "q-2", LOWER).number("from_epoch");
+    assertThat(addRule(desk, "q-2", "bgp").number("next_epoch")).isEqualTo(stated);
+  }
+
+  @Test
   void aStoredRuleOnAShareStaysAndCanStillBeEditedAndMoved() {
     submit(desk, "SELECT dst_ip HAVING SUM(bytes) > 5% WITHIN 20%");
     storeRuleUnchecked("desk", 2);

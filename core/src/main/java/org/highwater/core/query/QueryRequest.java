@@ -4,8 +4,8 @@ package org.highwater.core.query;
  * A query as somebody asks for it, which may leave its threshold or its epsilon for admission to
  * choose. Only a whole {@link Query} is ever saved.
  *
- * @param draft the query, with {@link #USEFUL_SHARE} and {@link #USEFUL_EPSILON} in place of what
- *     is left out
+ * @param draft the query. In place of what is left out it has {@link #USEFUL_SHARE} and {@link
+ *     #USEFUL_EPSILON}, or admission's choice once that is made
  */
 public record QueryRequest(Query draft, boolean leavesThreshold, boolean leavesEpsilon) {
   /** Where it fits, a chosen threshold is at most this part of the matching traffic. */

@@ -15,6 +15,7 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.query.Threshold;
 
 /**
@@ -46,18 +47,35 @@ public enum RouteAction {
   }
 
   /** Every reason why this query must not drive such routes. Empty if it may. */
-  public List<String> objectionsTo(Query query) {
+  public List<String> objectionsTo(QueryRequest request) {
     List<String> objections = new ArrayList<>();
     try {
-      check(query);
+      check(request.draft());
     } catch (RouteRefusedException refused) {
       objections.add(String.valueOf(refused.getMessage()));
     }
+    objections.addAll(hazardsOf(request));
+    return objections;
+  }
+
+  /** Why routes of any kind from this query could drop the wrong keys. Empty if they cannot. */
+  public static List<String> hazardsOf(QueryRequest request) {
+    Query query = request.draft();
+    List<String> objections = new ArrayList<>();
     if (query.hasLimit()) {
       objections.add(
           "it has a LIMIT, so a larger attack would end the route of one that still goes on");
     }
-    if (query.threshold() instanceof Threshold.Share) {
+    if (request.leavesEpsilon() && query.epsilon() > QueryRequest.USEFUL_EPSILON) {
+      objections.add(
+          "its epsilon is left to admission, whose choice is so loose that keys far below the"
+              + " threshold may be listed (state one)");
+    }
+    if (request.leavesThreshold()) {
+      objections.add(
+          "its threshold is left to admission, whose choice is low enough to list ordinary traffic"
+              + " (state a rate, such as 10 Gbps)");
+    } else if (query.threshold() instanceof Threshold.Share) {
       objections.add(
           "its threshold is a share, which a bystander passes when other traffic falls (use a"
               + " rate, such as 10 Gbps)");

@@ -368,7 +368,8 @@ public final class AlertState {
     }
     limits.requireRoomForRule(rules.size(), owned.size(), token);
     find(asked.getSucceeds()).ifPresent(predecessor -> requireOwner(predecessor, token));
-    long firstEpoch = Math.max(nextEpoch, query.planned().firstEpoch());
+    long firstEpoch =
+        Math.max(asked.getFirstEpoch(), Math.max(nextEpoch, query.planned().firstEpoch()));
     lastNumber++;
     rules.put(
         lastNumber,

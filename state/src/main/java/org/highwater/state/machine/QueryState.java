@@ -477,6 +477,8 @@ public final class QueryState {
                 .setShare(price.getShare())
                 .addAllWarnings(submit.getReceipt().getWarningsList())
                 .setNameTaken(totals.isNameTaken(query.name(), stored.owner()))
+                .setChosenThreshold(submit.getReceipt().getChosenThreshold())
+                .setChosenEpsilon(submit.getReceipt().getChosenEpsilon())
                 .build());
     limits.requireRoomFor(next, token);
     version = addedVersion;

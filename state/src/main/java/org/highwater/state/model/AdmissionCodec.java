@@ -17,6 +17,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Edit;
 import org.highwater.state.message.ListClaim;
@@ -96,6 +97,19 @@ public final class AdmissionCodec {
                     Submit.newBuilder()
                         .setQueryJson(json(query))
                         .setAssessedPlanVersion(planVersion)));
+  }
+
+  /** Notes in a submission's or an edit's receipt what its request left to admission. */
+  public static Command.Builder notingChoices(Command.Builder command, QueryRequest request) {
+    Submit.Builder submit =
+        (command.hasEdit() ? command.getEdit().getSubmit() : command.getSubmit()).toBuilder();
+    submit.setReceipt(
+        submit.getReceipt().toBuilder()
+            .setChosenThreshold(request.leavesThreshold())
+            .setChosenEpsilon(request.leavesEpsilon()));
+    return command.hasEdit()
+        ? command.setEdit(command.getEdit().toBuilder().setSubmit(submit))
+        : command.setSubmit(submit);
   }
 
   private static Edit.Builder editOf(PlannedQuery base) {

@@ -7,6 +7,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Receipt;
 import org.highwater.state.message.SavedVersion;
 import org.highwater.wire.codec.PlanCodec;
@@ -36,6 +37,11 @@ public record QueryVersion(
 
   public Query query() {
     return planned.query();
+  }
+
+  /** Its query, and what of that admission chose. */
+  public QueryRequest request() {
+    return new QueryRequest(query(), receipt.getChosenThreshold(), receipt.getChosenEpsilon());
   }
 
   /**

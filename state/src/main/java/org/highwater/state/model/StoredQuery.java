@@ -61,11 +61,15 @@ public record StoredQuery(
 
   /** The version that an epoch's answers answer; the newest, if the epoch has no answer kept. */
   public PlannedQuery at(long epoch) {
+    return versionAt(epoch).planned();
+  }
+
+  /** As {@link #at}, with its receipt. */
+  public QueryVersion versionAt(long epoch) {
     return versions.stream()
-        .map(QueryVersion::planned)
-        .filter(version -> version.isActiveIn(epoch))
+        .filter(version -> version.planned().isActiveIn(epoch))
         .findAny()
-        .orElse(newest().planned());
+        .orElse(newest());
   }
 
   public long number() {

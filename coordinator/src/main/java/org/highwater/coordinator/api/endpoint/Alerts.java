@@ -95,8 +95,9 @@ final class Alerts {
       throw Problem.malformed("on_keys", "either this or on_degraded must be true");
     }
     backend.catchUp();
-    new RouteRules(backend.state())
-        .checkNewRule(rule.clone().setOwner(call.token().getOwner()).build());
+    rule.setFirstEpoch(
+        new RouteRules(backend.state())
+            .checkNewRule(rule.clone().setOwner(call.token().getOwner()).build()));
     if (body.json().has("succeeds")) {
       rule.setSucceeds(numberOf(body.text("succeeds")));
     }

@@ -33,6 +33,7 @@ final class Assessment {
 
   private final Backend backend;
   private final Admission admission;
+  private final QueryRequest request;
   private final Proposal proposal;
   private final Allowance allowance;
   private final Catalog catalog;
@@ -52,6 +53,7 @@ final class Assessment {
       Catalog catalog) {
     requireLists(request.draft(), catalog);
     this.backend = backend;
+    this.request = request;
     this.allowance = allowance;
     this.catalog = catalog;
     this.admission = admission.get();
@@ -96,7 +98,8 @@ final class Assessment {
                 admitted.envelope(), admitted.claim().despiteCancels(), admitted.ownMeasurement())
             : admitted;
     Command.Builder command =
-        AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share);
+        AdmissionCodec.notingChoices(
+            AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share), request);
     Submit submit = command.getSubmit();
     return command.setSubmit(
         submit.toBuilder().setReceipt(submit.getReceipt().toBuilder().addAllWarnings(warnings())));

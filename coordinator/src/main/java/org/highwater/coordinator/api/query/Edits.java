@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -11,6 +12,7 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
@@ -64,18 +66,18 @@ public final class Edits {
         throw new Problem(
             Problem.Kind.UNAVAILABLE, "nothing was saved: other changes kept coming first");
       }
-      Query query = patched(call, stored, catalog);
+      QueryRequest request = patched(call, stored, catalog);
+      Query query = request.draft();
       // The log refuses an edit that is not allowed, and puts that in the audit log.
       Optional<Assessment> assessment =
           stored.isStanding() && stored.mayBeChangedBy(call.token())
               ? assess(call, stored, query, catalog)
               : Optional.empty();
-      Outcome outcome =
-          backend.attempt(
-              call,
-              assessment.isPresent()
-                  ? AdmissionCodec.edit(base, assessment.get().command("", round, firstPlanVersion))
-                  : AdmissionCodec.editKeepingReservation(base, query, catalog.plan().version()));
+      Command.Builder edit =
+          assessment.isPresent()
+              ? AdmissionCodec.edit(base, assessment.get().command("", round, firstPlanVersion))
+              : AdmissionCodec.editKeepingReservation(base, query, catalog.plan().version());
+      Outcome outcome = backend.attempt(call, AdmissionCodec.notingChoices(edit, request));
       if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
         return assessment.isPresent()
             ? assessment.get().unlessRefused(outcome)
@@ -90,7 +92,7 @@ public final class Edits {
     backend.catchUp();
     StoredQuery stored = find(call);
     Catalog catalog = backend.state().catalog();
-    Query query = patched(call, stored, catalog);
+    Query query = patched(call, stored, catalog).draft();
     if (!stored.isStanding()) {
       throw new Problem(Problem.Kind.CONFLICT, QueryIds.of(stored.number()) + " is cancelled");
     }
@@ -146,7 +148,8 @@ public final class Edits {
                                     + ", which is past retention")))));
   }
 
-  private Query patched(Call call, StoredQuery stored, Catalog catalog) {
+  /** What admission chose earlier stays its choice until an edit states it. */
+  private QueryRequest patched(Call call, StoredQuery stored, Catalog catalog) {
     QueryRequest request =
         QueryBody.patch(
             call, stored.newest().query(), DeviceNames.of(backend.state()::deviceNames));
@@ -159,8 +162,15 @@ public final class Edits {
               .admissionWithFreshStats()
               .choose(request, OptionalLong.of(stored.number()), maxShare, catalog);
     }
-    new RouteRules(backend.state()).checkEdit(stored, query, call.token());
-    return query;
+    JsonNode patch = QueryJson.readTree(call.body());
+    QueryRequest before = stored.newest().request();
+    QueryRequest edited =
+        new QueryRequest(
+            query,
+            (patch.has("threshold") ? request : before).leavesThreshold(),
+            (patch.has("epsilon") ? request : before).leavesEpsilon());
+    new RouteRules(backend.state()).checkEdit(stored, edited, call.token());
+    return edited;
   }
 
   private StoredQuery find(Call call) {

@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.route.RouteAction;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.alert.RuleOwnership;
@@ -17,6 +19,7 @@ import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.QueryVersion;
 import org.highwater.state.model.StoredQuery;
 
 /**
@@ -32,6 +35,10 @@ public final class RouteRules {
     Query query() {
       return stored.newest().query();
     }
+
+    QueryRequest request() {
+      return stored.newest().request();
+    }
   }
 
   private final ClusterState state;
@@ -40,8 +47,30 @@ public final class RouteRules {
     this.state = state;
   }
 
-  public void checkNewRule(AlertRule rule) {
-    state.alerts().destination(rule.getDestination()).ifPresent(to -> check(rule, to));
+  /**
+   * Returns the first epoch whose answer the rule may read, or 0 for any. An edit that has made the
+   * query safe takes a few seconds to come into force.
+   */
+  public long checkNewRule(AlertRule rule) {
+    RouteRule one =
+        state
+            .alerts()
+            .destination(rule.getDestination())
+            .flatMap(to -> find(rule, to))
+            .orElse(null);
+    if (one == null) {
+      return 0;
+    }
+    long firstEpoch = 0;
+    for (QueryVersion version : one.stored().versions()) {
+      List<String> objections = objections(one, version.request());
+      if (version.planned().lastEpoch() == PlannedQuery.STANDING) {
+        refuseIfAny(rule, objections);
+      } else if (!objections.isEmpty()) {
+        firstEpoch = version.planned().lastEpoch() + 1;
+      }
+    }
+    return firstEpoch;
   }
 
   /** A destination that keeps its kind can always get a new address or secret. */
@@ -55,13 +84,13 @@ public final class RouteRules {
     }
   }
 
-  void checkEdit(StoredQuery stored, Query edited, Token editor) {
+  void checkEdit(StoredQuery stored, QueryRequest edited, Token editor) {
     for (RouteRule one : all().filter(one -> one.stored().number() == stored.number()).toList()) {
       List<String> added = objections(one, edited);
-      added.removeAll(objections(one, one.query()));
+      added.removeAll(objections(one, one.request()));
       refuseIfAny(one.rule(), added);
       if (stored.mayBeChangedBy(editor)
-          && !edited.withName(one.query().name()).equals(one.query())) {
+          && !edited.draft().withName(one.query().name()).equals(one.query())) {
         requireRightToSteer(one.rule(), editor);
       }
     }
@@ -83,7 +112,7 @@ public final class RouteRules {
 
   /** Why this stored rule would be refused if it were added now. */
   public List<String> objectionsTo(AlertRule rule) {
-    return find(rule).map(one -> objections(one, one.query())).orElse(List.of());
+    return find(rule).map(one -> objections(one, one.request())).orElse(List.of());
   }
 
   /** An upgrade is finished only once no rule holds up another owner's edits and imports. */
@@ -124,12 +153,12 @@ public final class RouteRules {
   }
 
   private void check(AlertRule rule, AlertDestination to) {
-    find(rule, to).ifPresent(one -> refuseIfAny(rule, objections(one, one.query())));
+    find(rule, to).ifPresent(one -> refuseIfAny(rule, objections(one, one.request())));
   }
 
-  private List<String> objections(RouteRule one, Query query) {
-    List<String> objections = new ArrayList<>(one.action().objectionsTo(query));
-    objections.addAll(ownersObjections(one, query));
+  private List<String> objections(RouteRule one, QueryRequest request) {
+    List<String> objections = new ArrayList<>(one.action().objectionsTo(request));
+    objections.addAll(ownersObjections(one, request.draft()));
     return objections;
   }
 
