@@ -17,7 +17,7 @@ Entries describe the code as it was at the commits that they name. Older ones us
 | What if a link is full? | It is paced, and [the deadline rests on one commit of the log](deadline.md) |
 | Which queries are admitted? | Those that fit at [the most expensive traffic inside their envelope](admission-cost-model.md) |
 | How can a coordinator start from an old disk? | [Voters have fixed seats](recovery-with-seats.md), and one that may have forgotten does not vote until it has caught up |
-| How is a router's export trusted? | Each fact about it is [stated or proven](router-facts.md), and [counted losses go into the bound](counted-losses.md) |
+| How is a router's export trusted? | Each fact about it is [stated, and evidence can only refute it](stated-facts-about-flows.md), and [counted losses go into the bound](counted-losses.md) |
 | How do we know that it works? | Clients [record what they see during faults](fault-tests.md), and [an exact oracle](benchmark-method.md) counts the same traffic |
 
 The sections below list every decision.
@@ -40,6 +40,7 @@ The sections below list every decision.
 - [The packet path](packet-path.md)
 - [Less to do just after the close](early-flush.md)
 - [A switch in a small process that starts warm](switch-process.md)
+- [A spool on disk behind the send buffer](spool.md)
 
 ## Admission
 
@@ -53,6 +54,7 @@ The sections below list every decision.
 - [What admission got wrong in a storm, and what it costs to run](admission-in-a-storm.md)
 - [Three ways in which a storm shut cheap queries out](room-for-cheap-queries.md)
 - [Where a submission waits](where-a-submission-waits.md)
+- [Chosen thresholds, ranks and totals](chosen-thresholds.md)
 
 ## Merging and publishing
 
@@ -76,6 +78,8 @@ The sections below list every decision.
 - The design that it replaced: [merging in the relay](relay-merge.md), and [its overloads](relay-overload.md)
 - [A query saved at the last moment](plan-delivery.md)
 - [From the merge to the client](answer-delivery.md)
+- [The roster: deciding once which absent switches are awaited](switch-roster.md)
+- [A thread that fails ends its process](failed-threads.md)
 
 ## The replicated log
 
@@ -85,6 +89,7 @@ The sections below list every decision.
 - [A forced start, a restore or a resize makes a new cluster](new-clusters.md)
 - [Starting a cluster on slow disks](starting-on-slow-disks.md)
 - [Time needs two witnesses](cluster-time.md)
+- [Authenticated receipts, and no log that vouches for itself](authenticated-receipts.md)
 - [A full disk costs time](full-disks.md)
 - [The replicated state: time, repeats, retention and lost histories](replicated-state.md)
 
@@ -99,7 +104,11 @@ The sections below list every decision.
 - [Facts about a router are stated or proven](router-facts.md)
 - [Counted losses in the bound](counted-losses.md), and [sampling rates counted apart](sampling-rates-apart.md)
 - [sFlow against its own numbers and counters](sflow-checks.md)
+- [Stated facts about flows](stated-facts-about-flows.md)
+- [Samples are placed by their ports, and the core is listed](sflow-directions-and-edges.md)
+- [A live pipe takes only Highwater's own capture](only-our-capture-in-a-pipe.md)
 - [Stolen keys, floods and switches that lie](hostile-input.md)
+- [Signed revocations](signed-revocations.md)
 
 ## For operators
 
@@ -121,11 +130,19 @@ The sections below list every decision.
 - [Alerts that catch up](alerts-catch-up.md)
 - [Shares of the whole network](shares-of-the-whole-network.md)
 - [A console that says what it knows](console-says-what-it-knows.md)
+- [The overview](overview.md)
+- [Live views: every key of the last minute](live-views.md)
+- [Queued alerts](queued-alerts.md)
+- [Safe rules for routes](safe-route-rules.md)
+- [A route is announced only while its speaker confirms it](confirmed-routes.md)
 
 ## The lab and the code
 
 - [Generated traffic, an exact oracle and a fair rival](benchmark-method.md)
 - [Recorded loads: the whole fleet on one machine](recorded-loads.md)
+- [Sites in the lab](sites-in-the-lab.md)
+- [A recorded fleet as rough as a real one](rough-fleet.md)
+- [One checker of promises](one-checker.md)
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside](fault-tests.md)
 - [Modules, tiers of tests and static checks](code-layout.md)

@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../README.md#known-issues) list those that are still open.
+Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../docs/known-issues.md#open-bugs) list those that are still open.
 
 ## The log and its recovery
 
@@ -557,3 +557,53 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [W-210](W-210-another-clients-token-is-accepted.md). An ID token that was issued to another client was accepted
 - [W-211](W-211-providers-outage-gives-401.md). A provider's outage was reported as a refusal
 - [W-212](W-212-console-rates-while-a-window-fills.md). The console's rates were too low while a window filled
+
+## Found at `2fe60105` and since
+
+- [A-1001](A-1001-host-flood-drops-a-prefix.md). A flood on one host discarded a whole /20
+- [A-1101](A-1101-hidden-flood-waits-five-minutes.md). A flood that began under a larger one waited five minutes
+- [A-1102](A-1102-dead-switch-doubles-a-filters-share.md). After any switch died, a share of a filter needed twice the traffic
+- [A-1201](A-1201-chosen-threshold-drives-routes.md). A threshold that admission chose could drive routes
+- [A-1202](A-1202-undeclared-mitigate-obeys-a-share.md). A `mitigate` that was set up as an Alertmanager obeyed shares and limits
+- [A-1203](A-1203-prefix-fires-before-its-host.md). A flood on one host still dropped its prefix, if the prefix fired first
+- [A-1204](A-1204-large-request-blocks-a-webhook.md). A request that was too large blocked a webhook for good
+- [A-883](A-883-needless-refusal-of-edits.md). Some edits under another owner's route rule got a needless 409
+- [A-991](A-991-second-flood-never-fires.md). A flood that followed a larger one never fired
+- [A-992](A-992-reroute-to-a-dying-router.md). A router that died just after a reroute raised a bystander
+- [A-993](A-993-empty-queries-cut-a-scrape.md). Empty queries cut another query's keys from scrapes
+- [A-994](A-994-revision-promised-in-vain.md). A revision was promised that could not come
+- [G-101](G-101-label-loses-its-limit.md). A label that left its list lost its limit, while a window still counted it
+- [G-102](G-102-retention-shrinks-windows.md). A long retention took the memory of windows
+- [G-103](G-103-sign-ons-from-one-address.md). People who signed on together from one address were turned away
+- [G-104](G-104-small-flood-hides-a-carpet.md). A small flood on one host hid a large attack on its prefix
+- [G-105](G-105-forecast-charged-to-a-quota.md). A forecast was charged to an owner's quota for good
+- [G-201](G-201-header-uptime-in-seconds.md). A header's uptime in whole seconds moved bursts over a close
+- [G-202](G-202-flows-without-a-direction.md). Flows without a direction counted twice
+- [G-203](G-203-no-flow-cache.md). A router without a flow cache was always missing
+- [G-204](G-204-subinterfaces-sampled-both-ways.md). A router that sampled subinterfaces both ways was always `missing`
+- [G-205](G-205-samples-of-no-known-type.md). Samples of no known type were skipped as "not IP"
+- [G-301](G-301-approve-turns-into-withdraw.md). An open Approve dialog turned into Withdraw
+- [G-302](G-302-announced-after-mitigate-stopped.md). A route stayed "announced" after `mitigate` had stopped
+- [G-303](G-303-mitigated-after-a-withdrawal.md). An incident stayed "mitigated" after its route was withdrawn
+- [G-304](G-304-peak-hides-missing-switches.md). An incident's peak did not say that switches were missing
+- [G-305](G-305-top-list-claims-too-much.md). A top list claimed more than its bounds showed
+- [G-306](G-306-unknown-label-answers-zero.md). A filter on a label that its list lacked answered zero in silence
+- [G-307](G-307-csv-differs-from-the-page.md). An answer's CSV file differed from its page
+- [G-308](G-308-restored-draft-saved-twice.md). A draft was saved twice after a reload
+- [G-309](G-309-edit-restarts-window-unannounced.md). An edit restarted a window without warning, and the plot misdrew its threshold
+- [G-310](G-310-plot-hides-edits.md). A plot did not mark an edit
+- [G-311](G-311-follow-up-of-the-past.md). Following up a past row asked about the present
+- [G-312](G-312-rule-form-offers-follow-ups.md). The form for a rule offered incidents' follow-ups, and changed its choice
+- [G-313](G-313-refused-offer-is-silent.md). A refused offer gave no sign, and no offer showed its cost
+- [G-321](G-321-peak-floor-is-the-estimate.md). An incident's peak was said to be at least its estimate
+- [G-322](G-322-withdrawal-overlooks-an-unconfirmed-route.md). `mitigate withdraw` succeeded while another alert's unconfirmed lease kept the route
+- [G-323](G-323-sign-on-fails-with-userinfo.md). A sign-on whose ID token was enough failed with the provider's UserInfo
+- [G-324](G-324-mitigated-beyond-the-limit-on-routes.md). An incident was "mitigated" though most of its hosts had been refused a route
+- [G-971](G-971-revocation-lowers-a-promised-envelope.md). A revocation in a quiet hour lowered a promised envelope
+- [I-877](I-877-fragments-degrade-port-queries.md). A few IPv6 fragments degraded queries on ports at sound routers
+- [L-971](L-971-one-faulty-node-stops-all.md). The receipts of one faulty coordinator could stop all the others
+- [O-971](O-971-restore-without-revocations.md). A restore without `--dir` revived revoked certificates
+- [R-941](R-941-reports-thread-ends-silently.md). An exception ended the `reports` thread, and the process lived on
+- [R-942](R-942-restart-forgets-a-second-process.md). Restarted coordinators forgot that two processes had run as one switch
+- [S-932](S-932-paused-switch-gives-up-on-a-list.md). A switch that woke to a large prefix list lost the epochs of its pause
+- [S-933](S-933-unused-lists-come-first.md). A restarted switch fetched unused prefix lists before the one that it needed
