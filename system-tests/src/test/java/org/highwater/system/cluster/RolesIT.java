@@ -25,6 +25,7 @@ import org.highwater.lab.mix.Examples;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.system.support.Reader;
+import org.highwater.system.support.Shell;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -69,10 +70,10 @@ class RolesIT {
       member.retain("log", "peer", "switches", "api", "voter");
       client.call(Request.put(path, member.deepCopy().put("aggregator", false)));
       awaitHomes(client, stayer);
-      client.call(Request.delete(path));
+      Path tls = directory.resolve("tls");
+      Shell.highwater("members", "remove", mover, "--dir", tls, "--cluster", directory).succeeds();
       cluster.wipe(mover);
 
-      Path tls = directory.resolve("tls");
       Files.delete(tls.resolve(mover + ".pem"));
       Files.delete(tls.resolve(mover + ".key"));
       Authority.load(tls).issueCoordinator(mover, List.of("127.0.0.1"), tls);

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.spi.ToolProvider;
 import org.highwater.system.support.Shell;
 import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Installed copies of this build, and of a next release whose wire differs. */
 final class Builds {
   static final String NEXT_VERSION = "0.2.0+next";
+  static final int NEXT_WIRE = WireVersion.newest() + 1;
 
   private Builds() {}
 
@@ -22,8 +24,8 @@ final class Builds {
   }
 
   /**
-   * Compiles a release that also speaks wire version 9. In that, a switch's status has a kind of
-   * its own, on which this build hangs up. The switch counts them as the event {@code
+   * Compiles a release that also speaks the next wire version. In that, a switch's status has a
+   * kind of its own, on which this build hangs up. The switch counts them as the event {@code
    * new_statuses}.
    */
   static Path next(Path directory) throws IOException {
@@ -36,7 +38,12 @@ final class Builds {
       }
     }
     Files.writeString(lib.resolve("version"), NEXT_VERSION);
-    change(lib, "wire", "tls/WireVersion", "List.of(8)", "List.of(8, 9)");
+    change(
+        lib,
+        "wire",
+        "tls/WireVersion",
+        "List.of(%d)".formatted(NEXT_WIRE - 1),
+        "List.of(%d, %d)".formatted(NEXT_WIRE - 1, NEXT_WIRE));
     change(
         lib,
         "wire",
@@ -47,14 +54,15 @@ final class Builds {
         lib,
         "agent",
         "uplink/Uplink",
-        "sender.write(route, bytes);",
+        "setStatus(status).build());",
         """
-        if (route.greeting.getWireVersion() >= 9) {
+        setStatus(status).build());
+        if (route.greeting.getWireVersion() >= %d) {
           bytes[0] = 99;
           events.count("new_statuses");
         }
-        sender.write(route, bytes);
-        """);
+        """
+            .formatted(NEXT_WIRE));
     return lib;
   }
 

@@ -127,7 +127,7 @@ class RollingChangesIT {
     assertThat(client.devices()).noneMatch(one -> one.path("events").has("new_statuses"));
     awaitCensus();
     assertThat(site.highwater("upgrade", "finalize").succeeds())
-        .contains("wire version 9", Builds.NEXT_VERSION, "hw1,hw2,hw3");
+        .contains("wire version " + Builds.NEXT_WIRE, Builds.NEXT_VERSION, "hw1,hw2,hw3");
     Shell.await(
         "the new wire",
         () -> client.devices().stream().allMatch(one -> one.path("events").has("new_statuses")));
@@ -175,7 +175,7 @@ class RollingChangesIT {
     site.restart("west", Builds.present());
     Shell.await("the old coordinator to stop", () -> !coordinator.isAlive());
     assertThat(coordinator.exitValue()).isEqualTo(2);
-    assertThat(site.logOf("hw3")).contains("upgraded to wire version 9");
+    assertThat(site.logOf("hw3")).contains("upgraded to wire version " + Builds.NEXT_WIRE);
     Shell.await(
         "the old switch to be told", () -> site.logOf("west").contains("this build is too old"));
     restartCoordinator("hw3", root.resolve("next/lib"));
