@@ -83,7 +83,14 @@ final class Builds {
         String.join(":", jars)
             + ":"
             + Nullable.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-    run("javac", "-proc:none", "-nowarn", "-cp", classPath, classes.resolve(name).toString());
+    run(
+        "javac",
+        "-proc:none",
+        "-implicit:none",
+        "-nowarn",
+        "-cp",
+        classPath,
+        classes.resolve(name).toString());
     String jar =
         jars.stream()
             .filter(one -> one.contains("/lib/highwater-" + module + "-"))
