@@ -41,7 +41,9 @@ Each failing seed broke the same promise in the same epoch under both checkers. 
 ## How a left-out switch got through
 
 After an outage a report has 40 s to be revised in. A chaos run ended 20 to 25 s after its last fault, and the checker skipped whatever was not yet due. So the last outage of a run, which in a short run is the only one, was never checked for left-out switches.
-The clients now go on for up to 30 s while an answer lacks a switch that no recent fault named. A run without such an answer is no longer than before. `lab/defects/2-omitted.patch` plants this defect.
+The clients now go on for up to 30 s while an answer lacks a switch that no recent fault named. A run without such an answer is no longer than before. This cause was found by reading the checker. `lab/defects/2-omitted.patch` plants such a defect, but neither it nor the other nine had been run when this was written.
+
+Three short runs of real processes tried the new client, on busy cores. One with `clock-10s` and `--isolate` passed. One with two pauses and `kill-all` broke only the first wording of `ALERT_FIRES`, as told below. One with `forced-start` shared three cores with another cluster and a compiler, and broke `DEADLINE`, `CONTRIBUTORS` and `OK` in epochs without a fault.
 
 ## Wrong guesses
 
