@@ -64,9 +64,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** A switch that opens an epoch this late will read much of it before any tuning comes. */
   private static final int BEHIND_MS = 1_000;
 
-  /** A disk that takes longer over one write is slower than the uplink. */
-  private static final int LONGEST_SPOOL_WAIT_MS = 1_000;
-
   /** Three seconds of the uplink. A full epoch's reports still fit in memory beside them. */
   private static final int LISTENER_BACKLOG_BYTES = 3 * Budgets.UPLINK_BYTES_PER_SECOND;
 
@@ -331,7 +328,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
             Epochs.startMs(epoch),
             Math.min(now + 1, closeMs),
             now,
-            () -> paused.getAsBoolean() || waitsForSpool(now));
+            () -> paused.getAsBoolean() || uplink.waitsForSpool(now - Epochs.closeMs(epoch)));
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
     reportProgress();
@@ -339,7 +336,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (!caughtUp) {
       // A rest, so that its status does not say that it is behind.
       restUntilMs = paused.getAsBoolean() ? now + WAITING_POLL_MS : 0;
-      return Math.max(waitsForSpool(now) ? PollSchedule.FASTEST_POLL_MS : 0, restUntilMs - now);
+      return Math.max(uplink.waitsForSpool(now - Epochs.closeMs(epoch)) ? PollSchedule.FASTEST_POLL_MS : 0, restUntilMs - now);
     }
     if (cursor.readUntilMs() >= closeMs && now >= closeMs) {
       seal();
@@ -453,16 +450,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         finishedBelowEpoch,
         current - Uplink.MAX_EPOCHS,
         current - Epochs.revisableEpochs(source.holding().longestWaitMs()));
-  }
-
-  /**
-   * A switch that catches up, or a listener that releases a minute of epochs at once, can make
-   * frames faster than a disk takes them. So an epoch that has closed waits for the spool. A disk
-   * that has stalled delays it by no more than {@link #LONGEST_SPOOL_WAIT_MS}.
-   */
-  private boolean waitsForSpool(long now) {
-    return now - Epochs.closeMs(epoch) >= BEHIND_MS
-        && uplink.isSpillingSince(clock.monotonicMs() - LONGEST_SPOOL_WAIT_MS);
   }
 
   /**

@@ -42,6 +42,12 @@ import org.jspecify.annotations.Nullable;
  * leaves the switch no backlog.
  */
 public final class Uplink implements Connection.Listener {
+  /** A disk that takes longer over one write is slower than the uplink. */
+  private static final int LONGEST_SPOOL_WAIT_MS = 1_000;
+
+  /** A switch that is still in an epoch this long after its close is catching up. */
+  private static final int CATCHING_UP_MS = 1_000;
+
   /** It keeps an hour of an idle switch's seals, whose bookkeeping the bytes do not count. */
   public static final int MAX_EPOCHS = Epochs.LONGEST_BACKLOG_MS / Epochs.LENGTH_MS;
 
@@ -172,9 +178,14 @@ public final class Uplink implements Connection.Listener {
     return buffer.spooledBytes();
   }
 
-  /** Whether a write to the spool is under way, which began after that monotonic time. */
-  public boolean isSpillingSince(long ms) {
-    return buffer.isSpillingSince(ms);
+  /**
+   * Whether to make no frames for now, of an epoch that closed so long ago. A switch that catches
+   * up, or a listener that releases a minute of epochs at once, can make frames faster than a disk
+   * takes them. A disk that has stalled delays them by no more than {@link #LONGEST_SPOOL_WAIT_MS}.
+   */
+  public boolean waitsForSpool(long sinceCloseMs) {
+    return sinceCloseMs >= CATCHING_UP_MS
+        && buffer.isSpillingSince(clock.monotonicMs() - LONGEST_SPOOL_WAIT_MS);
   }
 
   /** Whether a message that no answer needs would hold up no frame, here or at the home. */

@@ -74,6 +74,13 @@ final class PaddingSwitch implements Uplink.Owner {
   /** Does what is due, and returns the milliseconds until it should be called again. */
   long poll() {
     long nowMs = clock.unixMs();
+    if (!uplink.waitsForSpool(nowMs - Epochs.closeMs(epoch))) {
+      report(nowMs);
+    }
+    return Math.max(10, Math.min(20, uplink.poll()));
+  }
+
+  private void report(long nowMs) {
     for (;
         nextFrameMs <= Math.min(nowMs, Epochs.closeMs(epoch));
         nextFrameMs += FRAME_INTERVAL_MS) {
@@ -87,7 +94,6 @@ final class PaddingSwitch implements Uplink.Owner {
       frames.seal(seal.withSecret(plan.secrets().inForce(epoch).version()));
       frames.open(++epoch);
     }
-    return Math.max(10, Math.min(20, uplink.poll()));
   }
 
   private void addFrame() {
