@@ -38,6 +38,13 @@ public interface Invariant {
     return shared(promises -> promises.checkNotLost(promises.terms()::owedInTheEnd));
   }
 
+  static Invariant ofReportsWithoutBacklogs() {
+    return (run, findings) -> {
+      SimulatedTerms terms = new SimulatedTerms(run);
+      new FivePromises(run.history, terms, findings).checkNotLost(terms::owedWithoutBacklogs);
+    };
+  }
+
   /** For a run that has been calm for long enough to send every backlog. */
   static Invariant ofReportsGivenUp() {
     return (run, findings) -> {

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.score.Usage;
 import org.highwater.lab.check.Terms;
@@ -34,6 +35,10 @@ import org.highwater.lab.simulation.world.Timeline;
 record SimulatedTerms(Evidence run) implements Terms {
   /** Leaves a switch time to reconnect before its report is 30 s late. */
   private static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
+
+  /** A full uplink's reports fill the send buffer in this time. */
+  private static final int BUFFERED_MS =
+      1_000 * (Budgets.SEND_BUFFER_BYTES / Budgets.UPLINK_BYTES_PER_SECOND);
 
   @Override
   public DeviceSet enrolled() {
@@ -82,6 +87,42 @@ record SimulatedTerms(Evidence run) implements Terms {
             wasKilled(device, startMs, faults)
                 || wasUninformed(answer, device)
                 || (isLong && (faults.size() > 1 || Faults.impair(faults, device))));
+  }
+
+  /** Those of {@link #owedInTheEnd} that get no more time than the calm after the last fault. */
+  DeviceSet owedWithoutBacklogs(PublishedAnswer answer) {
+    List<Fault> faults =
+        run.faults.during(
+            Epochs.startMs(answer.name.epoch()), answer.closeMs() + Epochs.LATE_REPORT_MS);
+    return owedInTheEnd(answer).minus(allBut(device -> !mayHaveLongBacklog(device, faults)));
+  }
+
+  /**
+   * Whether a busy switch may have reached no coordinator for longer than its memory can bridge. On
+   * a full uplink, the backlog of any outage can take long.
+   */
+  private boolean mayHaveLongBacklog(Host device, List<Fault> faults) {
+    int id = device.identity().switchId();
+    if (!run.cluster.traffic.isBusy(id) && !run.cluster.traffic.isPadding(id)) {
+      return false;
+    }
+    List<Fault> stopping =
+        faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
+    // A drain cannot end before the log has a leader again, so it lasts through a fault that it
+    // meets.
+    boolean meetsADrain =
+        stopping.stream()
+            .filter(fault -> fault.failures() > 0)
+            .flatMap(fault -> run.faults.during(fault.startMs(), fault.endMs()).stream())
+            .anyMatch(fault -> fault.kind() == FaultKind.DRAIN_TWO_COORDINATORS);
+    boolean allStopped =
+        Faults.failures(stopping) + (meetsADrain ? 2 : 0) >= run.cluster.coordinators.size();
+    long stoppedMs =
+        stopping.stream()
+            .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
+            .mapToLong(fault -> fault.endMs() + Fault.RECOVERY_MS - fault.startMs())
+            .sum();
+    return stoppedMs > BUFFERED_MS || (run.cluster.scenario == Scenario.FULL_UPLINKS && !run.leaveAMajority(faults));
   }
 
   /**
