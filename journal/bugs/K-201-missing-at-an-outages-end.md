@@ -28,7 +28,7 @@ Its four cores were shared with simulations, on a machine that was short of proc
 
 ## Test
 
-No test shows it, so none is marked: no run of the present code is known to fail in this way. `OutagesTest.norIsOneLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.
+No test shows it, so none is marked: no run of the present code is known to fail in this way. `OutagesTest.noEpochIsLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.
 
 ## Cost
 

@@ -17,6 +17,7 @@ import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switch 0 is late, and switch 1 dies with its holders, under queries of every kind. */
@@ -33,7 +34,7 @@ class LostReportsTest {
   void aLateSwitchIsAddedToTheAnswersThoughAnEarlierReportIsLost(long seed) {
     start(seed);
     awaitTheFirstAnswers();
-    loseTheReportOfSwitch1();
+    loseTheReportOfSwitch1(true);
     timeline.runUntil(Epochs.closeMs(EPOCH) + 16_000 + Epochs.REVISION_MS);
 
     assertThat(lastRevisions())
@@ -42,13 +43,17 @@ class LostReportsTest {
     assertThatEveryAnswerIsTrue();
   }
 
+  /**
+   * After a power cut the coordinators publish nothing until they hear most switches. Seeds 1 and 4
+   * have so few that this takes the second late one.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
-  void andSoIsAnotherAfterThat(long seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "4, false", "2, true", "3, true"})
+  void aSecondLateSwitchExtendsAnExtendedAnswer(long seed, boolean powerCut) {
     start(seed);
     cluster.switches.get(2).pause(31_000);
     awaitTheFirstAnswers();
-    loseTheReportOfSwitch1();
+    loseTheReportOfSwitch1(powerCut);
     timeline.runUntil(Epochs.closeMs(EPOCH) + 27_000 + Epochs.REVISION_MS);
 
     assertThat(lastRevisions()).hasSize(7).allMatch(answer -> answer.revision() == 2);
@@ -59,7 +64,7 @@ class LostReportsTest {
   void aRevisionThatALostReportWidensSaysThatItIsDegradedAndWhy() {
     start(1);
     awaitTheFirstAnswers();
-    loseTheReportOfSwitch1();
+    loseTheReportOfSwitch1(true);
     timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
 
     assertThat(lastRevisions())
@@ -107,10 +112,10 @@ class LostReportsTest {
     }
   }
 
-  private void loseTheReportOfSwitch1() {
+  private void loseTheReportOfSwitch1(boolean powerCut) {
     cluster.network.crash(cluster.switches.get(1), true);
     for (CoordinatorProcess coordinator : cluster.coordinators) {
-      cluster.network.crash(coordinator.host, true);
+      cluster.network.crash(coordinator.host, powerCut);
       coordinator.disk.erase();
       timeline.after(3_000, coordinator.host::start);
     }
