@@ -11,6 +11,7 @@ import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
   private static final int THREADS = Math.min(12, Runtime.getRuntime().availableProcessors());
@@ -137,10 +138,26 @@ class SimulationTest {
   @Test
   @Tag("slow")
   void failuresOnFullLinksCostOnlyContributors() {
-    List<String> violations = new ArrayList<>(violationsOnFullLinks(1, 16));
+    List<String> violations = new ArrayList<>(violationsOnFullLinks(1, 15));
     violations.addAll(violationsOnFullLinks(49, 64));
 
     assertThat(violations).allMatch(SimulationTest::isOfContributors);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "K-17: on full links, a revision waits for the reports that a cut has hidden",
+      withExceptions = AssertionError.class)
+  void aCutAfterAnOutageOnFullLinksCostsOnlyContributors() {
+    assertThat(violationsOnFullLinks(16, 16)).allMatch(SimulationTest::isOfContributors);
+  }
+
+  @Test
+  @Tag("slow")
+  void aCutAfterAnOutageOnFullLinksBreaksNoOtherPromise() {
+    assertThat(violationsOnFullLinks(16, 16))
+        .allMatch(each -> isOfContributors(each) || each.startsWith(Promise.LATE_REPORTS.name()));
   }
 
   @Test
