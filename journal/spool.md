@@ -47,6 +47,7 @@ Times run from the end of the fault until an epoch's answer has every switch.
 
 **A long cut still loses epochs.** The switch has them, but the cluster finishes an epoch after 40 s unless it knows that a report waits, and a switch that is cut off looks like a dead one.
 That is the same when every switch is cut off at once while the coordinators keep their majority: the counts were the same. Waiting longer for every dead switch would hold the whole fleet's reports in memory for as long.
+Extending a finished epoch's answer from the spool alone was considered too, and not built. Switches, alerts and kept series all take a finished epoch for final, and a point of a series must never change.
 
 On real processes, three coordinators and two switches of `wide` shared four busy cores. `lab cut` dropped a busy switch's packets for about 25 s. No epoch was lost in any of the queries that were read, which were every fourth.
 
@@ -63,7 +64,9 @@ The spool was empty again within 30 s. The program from before the spool was not
   `UnfinishedEpochs` now allows the hour only while the oldest claim has ended by itself in the last two minutes. A claim that was given up does not count, or giving up would feed itself.
 - **The simulation ended too soon.** Without the checkers' excuse, seed 164 of the first 300 failed. Its trace showed the switch still sending that epoch when the run ended.
   A run now goes on while an answer lacks a switch and a new late frame has come in the last 30 s. With 10 s, seed 253 of `FULL_UPLINKS` ended during a storm. With that, `OutagesOnFullUplinksTest` no longer allows a lost report either.
+  A second reader found that too generous: any late frame gave any lacking switch more time. A run now goes on only for a busy switch that the old checker excused, or after an outage on full uplinks. All others are owed after 19 s, as before.
 - **A switch that catches up can outrun its disk.** So an epoch that closed over a second ago waits for the write under way, for at most a second.
+  The simulation's padding switches lacked that wait at first. After a pause of 25 s they made 2.5 MB in 50 ms, and 18 of them lost two epochs in seed 7 of `FULL_LINKS`. `Uplink.waitsForSpool` now serves both kinds of switch.
 - **A listener still has to wait for the uplink** ([I-118](bugs/I-118-bunched-epochs.md)). That wait was deleted at first, and `LateExportsTest` then lacked the eighth of a minute's epochs after 70 s, probably because the backlog waited behind every newer epoch. It is back, and goes by the backlog's size.
 
 ## Cost

@@ -336,7 +336,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (!caughtUp) {
       // A rest, so that its status does not say that it is behind.
       restUntilMs = paused.getAsBoolean() ? now + WAITING_POLL_MS : 0;
-      return Math.max(uplink.waitsForSpool(now - Epochs.closeMs(epoch)) ? PollSchedule.FASTEST_POLL_MS : 0, restUntilMs - now);
+      return Math.max(
+          uplink.waitsForSpool(now - Epochs.closeMs(epoch)) ? PollSchedule.FASTEST_POLL_MS : 0,
+          restUntilMs - now);
     }
     if (cursor.readUntilMs() >= closeMs && now >= closeMs) {
       seal();

@@ -54,8 +54,8 @@ public final class Evidence {
 
   /**
    * Lets the run go on while an answer lacks a switch and late frames are still arriving, since a
-   * full uplink takes minutes to send a backlog. A storm can stop a backlog for several epochs.
-   * The run ends at once if an answer lacks a switch that can have no long backlog.
+   * full uplink takes minutes to send a backlog. A storm can stop a backlog for several epochs. The
+   * run ends at once if an answer lacks a switch that can have no long backlog.
    */
   public static Evidence afterBacklogs(SimulatedCluster cluster, Faults faults) {
     Evidence calm = new Evidence(cluster, faults);

@@ -122,7 +122,8 @@ record SimulatedTerms(Evidence run) implements Terms {
             .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
             .mapToLong(fault -> fault.endMs() + Fault.RECOVERY_MS - fault.startMs())
             .sum();
-    return stoppedMs > BUFFERED_MS || (run.cluster.scenario == Scenario.FULL_UPLINKS && !run.leaveAMajority(faults));
+    return stoppedMs > BUFFERED_MS
+        || (run.cluster.scenario == Scenario.FULL_UPLINKS && !run.leaveAMajority(faults));
   }
 
   /**
