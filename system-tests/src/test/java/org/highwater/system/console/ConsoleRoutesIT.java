@@ -32,6 +32,8 @@ class ConsoleRoutesIT extends ConsoleLab {
       openTheIncidentOfARuleTo(mitigate);
       browser.awaitText(BADGES, "route awaiting approval");
 
+      aColleagueWithdrawsUnseenWhileTheDialogIsOpen();
+      assertThat(speaker.ask("global rib")).doesNotContain(VICTIM);
       aColleagueApprovesWhileTheDialogIsOpen();
       assertThat(speaker.ask("global rib")).contains(VICTIM);
       browser.awaitText(BADGES, "mitigated");
@@ -59,6 +61,15 @@ class ConsoleRoutesIT extends ConsoleLab {
 
       cluster.pause(cluster.switchProcesses().getLast().name());
       browser.awaitText(".figure.warn", "Up to 2 switches were missing");
+      assertThat(
+              browser.run(
+                  """
+                  const peak = { value: 5e9, lower: 4e9, upper: 6e9, unit: 'bps' };
+                  return import('./pages/incident/report.js').then(({ peakOf }) => peakOf({ peak, missing_switches: 2 }));
+                  """))
+          .asString()
+          .matches("≥.4.Gbps");
+      assertThat(browser.texts(".figure.warn").getFirst()).contains("≥");
       browser.screenshotsAtBothWidths("unconfirmed");
       cluster.resume(cluster.switchProcesses().getLast().name());
     }
@@ -79,8 +90,34 @@ class ConsoleRoutesIT extends ConsoleLab {
     browser.clickButton("Add a rule");
     browser.type("dialog [name=hold]", "900\n");
     browser.awaitText(".firing", VICTIM);
+    browser.run(
+        """
+        const real = fetch;
+        let last;
+        window.fetch = async (url, options) => {
+          const reply = await real(url, options);
+          if (!url.endsWith('/v1/mitigations')) return reply;
+          if (!window.routesAreFrozen) last = await reply.text();
+          return new Response(last, reply);
+        };
+        """);
     browser.go("incidents?target=" + VICTIM);
     browser.click(".incident");
+  }
+
+  /** The page has yet to read the news, so only the coordinator can refuse the click. */
+  private void aColleagueWithdrawsUnseenWhileTheDialogIsOpen() {
+    browser.clickButton("Approve");
+    browser.run("window.routesAreFrozen = true");
+    String id = client.call(Request.get("/v1/mitigations")).at("/mitigations/0/id").asText();
+    call("POST", "/v1/mitigations/" + id + "/withdraw", "{}");
+    browser.clickButton("Approve");
+    browser.awaitText("dialog .notice", "changed since they were read");
+    browser.screenshotsAtBothWidths("decided-unseen");
+    browser.clickButton("Back");
+    browser.run("window.routesAreFrozen = false");
+    browser.awaitText(".mitigation .badge", "Withdrawn");
+    browser.awaitText(".mitigation", "withdrawn by admin");
   }
 
   private void aColleagueApprovesWhileTheDialogIsOpen() {
