@@ -14,7 +14,7 @@ import org.highwater.core.query.Threshold;
 
 /**
  * Chooses the threshold or the epsilon that a request leaves out: the lowest round one that fits a
- * small part of the budgets. A useful one may take more than that part, while there is room.
+ * small part of the budgets. A useful one may take more than that part, wherever it fits.
  *
  * <p>A query's cost and its keys' errors both follow the product of the two. So if both are left
  * out, epsilon is the loosest useful one, and the threshold as low as that allows, which lists the
@@ -26,11 +26,8 @@ final class QueryChoice {
    */
   private static final double SMALL_PART = 0.02;
 
-  /** A useful threshold that is not small must leave this part of each budget to other queries. */
-  private static final double KEPT_PART = 0.25;
-
   /**
-   * To save room, a threshold rises to at most so many times the useful one: a tenth of the
+   * Where a useful threshold does not fit, it rises to at most so many times that: a tenth of the
    * traffic.
    */
   private static final double MOST_TIMES_USEFUL = 20;
@@ -114,9 +111,7 @@ final class QueryChoice {
             });
     double round = RoundNumbers.between(Math.nextDown(least), useful).getLast();
     if (scale.fitsAtAll(round)) {
-      return scale.leavesRoom(round)
-          ? scale.lowestSmall(least, round)
-          : scale.lowestSmall(least, MOST_TIMES_USEFUL * useful);
+      return scale.lowestSmall(least, round);
     }
     // The traffic may be twice what was assumed, so a value up to twice as high may still be
     // useful.
@@ -160,15 +155,6 @@ final class QueryChoice {
 
     private boolean fits(AdmissionCheck check) {
       return check.shortage(USABLE_PART) == null && check.share() <= USABLE_PART * maxShare;
-    }
-
-    boolean leavesRoom(double value) {
-      AdmissionCheck check = at(value);
-      return Budget.COSTED.stream()
-          .allMatch(
-              budget ->
-                  check.freePart(budget) - check.share(budget) >= KEPT_PART
-                      || isSmall(check, budget));
     }
 
     Optional<Double> lowestFitting(double above) {

@@ -53,6 +53,15 @@ final class EpochSample {
             .toArray();
   }
 
+  /** The exact bytes or packets of these switches. */
+  double total(IntPredicate includesSwitch, boolean inBytes) {
+    return IntStream.range(0, bySwitch.size())
+        .filter(includesSwitch)
+        .mapToObj(bySwitch::get)
+        .mapToDouble(stats -> (double) (inBytes ? stats.bytes() : stats.packets()))
+        .sum();
+  }
+
   private double recordsOfLarge(int row) {
     return Math.max(
         1,

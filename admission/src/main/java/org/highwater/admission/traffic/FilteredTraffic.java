@@ -155,6 +155,9 @@ public final class FilteredTraffic {
   /** What a filter has matched in one of the last epochs, at least. */
   private final EpochSample.Amount shown;
 
+  /** A sum in the last whole epoch: exact without a filter, and otherwise a low estimate. */
+  private final double inLastEpoch;
+
   /** The size of one more record that it may well have matched. */
   private final double unseenRecord;
 
@@ -200,13 +203,20 @@ public final class FilteredTraffic {
     IntPredicate includesSwitch = at -> snapshot.includesSwitch(filter, at);
     EpochSample.Amount atLeast = EpochSample.Amount.NONE;
     double unseen = 0;
+    EpochSample lastWhole = snapshot.lastEpochs.getFirst();
+    double inLastWhole = unfiltered ? lastWhole.total(includesSwitch, inBytes) : 0;
     for (EpochSample epoch :
         distinct || unfiltered ? List.<EpochSample>of() : snapshot.lastEpochs) {
-      atLeast = atLeast.max(epoch.new Matching(filter, lists, includesSwitch).atLeast(inBytes));
+      EpochSample.Amount amount = epoch.new Matching(filter, lists, includesSwitch).atLeast(inBytes);
+      if (epoch == lastWhole) {
+        inLastWhole = amount.total();
+      }
+      atLeast = atLeast.max(amount);
       unseen =
           Math.max(unseen, epoch.largestUnseen(at -> partOfRecords(matches.sums(), at), inBytes));
     }
     unseenRecord = unseen;
+    inLastEpoch = inLastWhole;
     findHeavyRecords =
         () ->
             List.of(
@@ -395,15 +405,14 @@ public final class FilteredTraffic {
   }
 
   /**
-   * What the last epoch's matching traffic is unlikely to be below. The estimate follows the
-   * busiest recent epoch, and a filter's part of it is sampled. It is 0 if too few rows match to
-   * tell.
+   * What a sum's matching traffic in the last epoch is unlikely to be below. {@link #total} cannot
+   * tell, since it follows the busiest recent epoch, and errs high. It is 0 if too few rows match.
    */
   public double atLeast() {
     if (matchingRows == null) {
-      return seen ? 0.8 * total : 0;
+      return seen ? 0.8 * inLastEpoch : 0;
     }
-    return rows >= TELLING_ROWS ? total / 2 : 0;
+    return rows >= TELLING_ROWS ? Math.min(total / 2, inLastEpoch / 1.5) : 0;
   }
 
   /**

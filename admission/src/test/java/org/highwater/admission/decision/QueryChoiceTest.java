@@ -11,9 +11,9 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.core.query.Threshold;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryChoiceTest {
@@ -145,17 +145,70 @@ class QueryChoiceTest {
   }
 
   @Test
-  @Tag("slow")
-  void aHundredChosenQueriesLeaveRoomForOthersAndCanStillListKeys() {
+  void aChosenThresholdIsUsefulWhereverAUsefulOneFitsAndNeverAboveATenth() {
     network.carry(RECORDS);
 
-    for (int n = 0; n < 100; n++) {
-      Query chosen =
-          admit(TOP + ",'filter':{'src_port':[[%d,%d]]}".formatted(100 * n, 100 * n + 6_553));
+    int standing = 0;
+    for (; ; standing++) {
+      String fields = ofATenth(standing);
+      Query chosen = choose(fields, Double.POSITIVE_INFINITY);
+      double useful = 0.005 * BYTES / 10;
+      if (network.assess(chosen.withThreshold(Threshold.absolute(useful)))
+          instanceof Verdict.Admitted) {
+        assertThat(chosen.threshold().value()).as(fields).isLessThanOrEqualTo(useful);
+        assertThat(network.assess(chosen)).isInstanceOf(Verdict.Admitted.class);
+      }
+      if (!network.submit(chosen)) {
+        break;
+      }
       assertThat(chosen.threshold().value()).as("a tenth of a tenth").isLessThan(0.01 * BYTES);
     }
 
-    assertThat(network.submit(request(TOP + ",'threshold':{'share':0.02},'epsilon':0.2").draft()))
-        .isTrue();
+    assertThat(standing).isGreaterThan(20);
+  }
+
+  /** Otherwise the overview's queries are edited back and forth at every look. */
+  @Test
+  void aQueryThatStandsInANearlyFullClusterIsChosenAgainAsItWas() {
+    network.carry(RECORDS);
+    Query first = admit(ofATenth(0));
+    OptionalLong number = OptionalLong.of(network.catalog().plan().standing().getFirst().number());
+
+    for (int n = 1; network.submit(choose(ofATenth(n), Double.POSITIVE_INFINITY)); n++) {
+      assertThat(
+              network.policy.choose(
+                  request(ofATenth(0)), number, Double.POSITIVE_INFINITY, network.catalog()))
+          .as("beside %d others", n)
+          .isEqualTo(first);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {TOP + "|1", TOP + ",'filter':{'dst_port':[53]}|0.1"})
+  void afterAFallTheChoiceFollowsTheLastEpochAndNotTheBusiest(String fields, double part) {
+    network.carryInTurn(4 * RECORDS, RECORDS);
+
+    Query chosen = admit(fields);
+
+    assertThat(chosen.threshold()).isInstanceOf(Threshold.Absolute.class);
+    assertThat(chosen.threshold().value()).isLessThanOrEqualTo(0.005 * part * BYTES);
+  }
+
+  @Test
+  void oneHugeRecordInTheSampleDoesNotRaiseTheChoice() {
+    long hugeBytes = 2_000L * TestNetwork.RECORD_BYTES;
+    network.firstRecordBytes = hugeBytes;
+    network.carry(RECORDS);
+
+    assertThat(admit(TOP + ",'filter':{'dst_port':[53]}").threshold().value())
+        .isLessThanOrEqualTo(0.005 * (BYTES / 10 + hugeBytes));
+  }
+
+  /** Each has a filter of its own, which passes a tenth of the traffic. */
+  private static String ofATenth(int n) {
+    return TOP + ",'filter':{'src_port':[[%d,%d]]}".formatted(100 * n, 100 * n + 6_553);
   }
 }

@@ -47,6 +47,9 @@ final class TestNetwork {
   /** Where a tenth of the records go. */
   int rarePort = 53;
 
+  /** Of the first record in switch 0's sample, which goes to the rare port. */
+  long firstRecordBytes = RECORD_BYTES;
+
   private final List<PlannedQuery> queries = new ArrayList<>();
   private final List<ListVersion> lists = new ArrayList<>();
   private final Map<Long, Cost> booked = new HashMap<>();
@@ -88,6 +91,16 @@ final class TestNetwork {
     }
     policy.refresh(all, catalog());
     return this;
+  }
+
+  /** Epochs of so many records at every switch, all of which are still recent. */
+  void carryInTurn(long... recordsByEpoch) {
+    List<TrafficStats> all = new ArrayList<>();
+    for (long records : recordsByEpoch) {
+      epoch++;
+      IntStream.range(0, switches).forEach(device -> all.add(stats(device, records, 0, 1)));
+    }
+    policy.refresh(all, catalog());
   }
 
   /** Every switch has sealed an epoch of so many records, and forecasts the next. */
@@ -137,9 +150,10 @@ final class TestNetwork {
     for (int row = 0; row < Math.min(Budgets.sampleSize(0, switches), records); row++) {
       long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? rarePort : 443, 17, 0);
       long src = (long) device << 24 | random.nextInt(1 << 24);
+      long bytes = device == 0 && row == 0 ? firstRecordBytes : RECORD_BYTES;
       sample.add(
           new SampledRecord(
-              0, src, 0, random.nextLong(1L << 32), header, 1, RECORD_BYTES, List.of(row % 4)));
+              0, src, 0, random.nextLong(1L << 32), header, 1, bytes, List.of(row % 4)));
     }
     return new TrafficStats(
         device,
