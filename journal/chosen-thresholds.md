@@ -25,7 +25,8 @@ The test network has 16 switches with 200,000 records an epoch each, and every q
 | rule | result |
 | --- | --- |
 | Take the useful threshold whenever it fits, and otherwise near the lowest that does. | About 30 queries filled the counters. The next ones were admitted with thresholds that rose to ten times their whole traffic, and the 79th was refused. |
-| Take it while a quarter of each budget stays free. Then take 2% times the square of what is free, up to a threshold of 10%, and then refuse. | 100 queries were admitted, each below 10% of its traffic. They held 95% of the counters, and an ordinary query still fitted. This is the rule. |
+| Take it while a quarter of each budget stays free. Then take 2% times the square of what is free, up to a threshold of 10%, and then refuse. | 100 queries were admitted, each below 10% of its traffic. They held 95% of the counters, and an ordinary query still fitted. But it broke the promised ceiling from the 16th query on, and made the overview swing ([Q-1301](bugs/Q-1301-chosen-threshold-above-its-ceiling.md), [Q-1302](bugs/Q-1302-overview-edited-back-and-forth.md)). |
+| Take it whenever it fits. Otherwise take near the lowest that does, up to a threshold of 10%, and then refuse. | Over 20 are admitted, and none is above the ceiling while that fits. This is the rule. |
 
 So a cluster still holds far fewer fine lists than coarse alarms. The ceiling matters more than the count: a threshold above the traffic is admitted, lists nothing, and looks like a quiet network.
 

@@ -207,7 +207,8 @@ public final class FilteredTraffic {
     double inLastWhole = unfiltered ? lastWhole.total(includesSwitch, inBytes) : 0;
     for (EpochSample epoch :
         distinct || unfiltered ? List.<EpochSample>of() : snapshot.lastEpochs) {
-      EpochSample.Amount amount = epoch.new Matching(filter, lists, includesSwitch).atLeast(inBytes);
+      EpochSample.Amount amount =
+          epoch.new Matching(filter, lists, includesSwitch).atLeast(inBytes);
       if (epoch == lastWhole) {
         inLastWhole = amount.total();
       }
