@@ -91,6 +91,23 @@ class DepartedLabelsTest {
   }
 
   @Test
+  void aLabelThatReturnsAndLeavesAgainHasItsLatestLimitInEachEpoch() {
+    submit();
+    put(Map.of("big", 90_000));
+    run(3);
+    long back = put(Map.of("big", 90_000, "small", 70));
+    run(3);
+    assertThat(KeyThresholds.in(plan(), back, QUERY).of(List.of("small"))).isEqualTo(70);
+    assertThat(leastIn(plan(), back)).as("a fall would restart the window").isEqualTo(10);
+
+    long left = put(Map.of("big", 90_000));
+    run(30);
+    long lastHeld = left + WINDOW_EPOCHS - 2;
+    assertThat(KeyThresholds.in(plan(), lastHeld, QUERY).of(List.of("small"))).isEqualTo(70);
+    assertThat(leastIn(plan(), lastHeld)).isEqualTo(70);
+  }
+
+  @Test
   void aQueryThatBeginsAfterALabelHasLeftOwesItNothing() {
     put(Map.of("big", 90_000));
     run(3);
