@@ -12,8 +12,10 @@ The roster knows only a switch's whole traffic. The part that a filter matches w
 
 ## Fix
 
-The bound leaves out what the others still carry. Only unlisted traffic counts as that, so a flood that begins as the switch dies cannot hide the fall. It is the lesser of the first answer without the switch and the present one, so neither can a burst or later growth.
+The bound leaves out what the others still carry. Only unlisted traffic counts as that, so a flood that begins as the switch dies cannot hide the fall. It is the lesser of the first answer that has the others without the switch and the present one, so neither can a burst or later growth.
 If a switch has joined since, the old bound is used.
+
+The first version took the very next answer. On real processes, after an upgrade, that one had no contributors, so a key with 36% still did not fire. `aShareOfANarrowFilterFiresThoughASwitchStaysAwayAfterAnOutage` has that history.
 
 ## Test
 

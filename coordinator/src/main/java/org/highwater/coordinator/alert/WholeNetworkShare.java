@@ -115,10 +115,15 @@ final class WholeNetworkShare {
 
   /**
    * Traffic that began at the other switches could hide the fall. So only unlisted traffic counts
-   * as theirs, and only as much as they had both just afterwards and now.
+   * as theirs, and only as much as they had both in their next answer and now.
    */
   private double matchedTrafficGoneSince(Coverage last) {
-    Coverage next = firstCoverageOf(last.epoch() + own.epochs());
+    Coverage next =
+        LongStream.range(last.epoch() + own.epochs(), own.epoch())
+            .mapToObj(this::firstCoverageOf)
+            .filter(other -> other.epoch() < own.epoch() && other.whole().containsAll(own.whole()))
+            .findFirst()
+            .orElse(own);
     boolean hasAnyJoined = !last.whole().containsAll(next.contributors().plus(own.contributors()));
     double stayed = hasAnyJoined ? 0 : Math.min(next.unlistedPerEpoch(), own.unlistedPerEpoch());
     return Math.max(0, last.totalPerEpoch() - stayed);

@@ -228,6 +228,20 @@ class WholeNetworkTest {
     assertThat(network.news()).hasSize(alerts);
   }
 
+  @Test
+  void aShareOfANarrowFilterFiresThoughASwitchStaysAwayAfterAnOutage() {
+    ModelNetwork network =
+        new ModelNetwork(
+            "30% OF matched",
+            (device, epoch) ->
+                device == 0 ? Map.of(BACKGROUND, 1_000L, 53, epoch >= 15 ? 500L : 0) : Map.of());
+    network.report(0, 9, "0-3");
+    network.noteStats(1, 10, 1_000_000);
+    network.report(10, 11, "");
+    network.report(12, 20, WITHOUT_BUSIEST);
+    assertThat(network.news()).containsExactly("15 53 firing");
+  }
+
   @ParameterizedTest
   @CsvSource({"10, 14", "12, 99"})
   void otherMatchingTrafficDoesNotHideWhatWentWithADeadSwitch(int first, int last) {
