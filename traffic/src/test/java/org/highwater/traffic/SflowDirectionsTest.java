@@ -94,6 +94,23 @@ class SflowDirectionsTest extends DrivenSflowCollector {
     assertBoundHolds(4, 600);
   }
 
+  /** Port 2 is a member of the bundle 9, which is called Ethernet. Port 1 is not yet polled. */
+  @Test
+  void aPortThatSamplesItselfIsNotCountedAgainAtAMemberOfAMislabelledBundle() {
+    run(
+        "",
+        1,
+        4,
+        ms -> {
+          agent.enter(1, 5);
+          agent.sample(2, 1, 9, 5);
+          pollEverySecond(ms, 2, 9);
+        });
+
+    assertThat(packetsIn(3)).isEqualTo(500);
+    assertBoundHolds(3, 500);
+  }
+
   /** At 10 s port 1 leaves the bundle 101, and then sends all its traffic to it. */
   @Test
   void aPortThatHasLeftItsBundleCountsAgainAfterTenMinutes() {

@@ -52,6 +52,41 @@ class StatedFactsTest extends ScriptedRouter {
     assertThat(counted(63, VICTIM)).isEqualTo(50_000);
   }
 
+  /** The router samples 1 in 100, and first says so 59 s after the switch has started. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void aStaleConfiguredRateScalesNothingBeforeOptionsThatWereAnnounced(int configured) {
+    samplingRate = configured;
+    run(
+        70,
+        ms -> {
+          if (ms == 50) {
+            send(ms, Ipfix.message(1, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 34, 4)));
+          }
+          if (ms == 59_050) {
+            export(1, OPTIONS, about(149, 1).with(34, 100));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+
+    assertThat(LongStream.range(0, 11)).noneMatch(collector::isComplete);
+  }
+
+  @Test
+  void aConfiguredRateHoldsFromTheStartIfTheFirstMinuteBringsNoOptions() {
+    samplingRate = 1_000;
+    run(
+        70,
+        ms -> {
+          if (ms == 50) {
+            send(ms, Ipfix.message(1, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 34, 4)));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+
+    assertThat(counted(2, VICTIM)).isEqualTo(50_000);
+  }
+
   /** A flood from 11 to 25 s is exported after 15 s of idleness. */
   private void holdAFloodForBothTimeouts(int seconds) {
     delayMs = 17_000;

@@ -183,7 +183,8 @@ final class FlowIntake extends StreamIntake {
     long latestMs = closeMs + ExportDelay.LONGEST_WAIT_MS;
     boolean expected =
         mayHoldFlows()
-            || stream.expectsRate(Epochs.startMs(epochs.first()), sampledUntilMs(), latestMs)
+            || stream.expectsRate(
+                Epochs.startMs(epochs.first()), sampledUntilMs(), drainedMs, latestMs)
             || drainedMs < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs());
     return expected && drainedMs < latestMs;
   }

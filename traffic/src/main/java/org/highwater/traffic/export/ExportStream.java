@@ -70,7 +70,7 @@ public interface ExportStream {
   }
 
   /** Whether such a statement, of any rate, may still come by {@code latestMs}. */
-  default boolean expectsRate(long fromMs, long untilMs, long latestMs) {
+  default boolean expectsRate(long fromMs, long untilMs, long nowMs, long latestMs) {
     return false;
   }
 

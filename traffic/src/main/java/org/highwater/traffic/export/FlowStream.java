@@ -164,8 +164,9 @@ final class FlowStream implements ExportStream {
   }
 
   @Override
-  public boolean expectsRate(long fromMs, long untilMs, long latestMs) {
-    return rates.anyExpected(fromMs, untilMs, latestMs);
+  public boolean expectsRate(long fromMs, long untilMs, long nowMs, long latestMs) {
+    return (!comesFromProbe && rates.awaitsFirstStatement(nowMs))
+        || rates.anyExpected(fromMs, untilMs, latestMs);
   }
 
   @Override

@@ -39,6 +39,9 @@ final class SamplingRates {
   /** A rate that is no coarser may be meant as it stands, even if it looks byte-swapped. */
   private static final int COARSEST_USUAL_RATE = 65_536;
 
+  /** The usual interval of options, which is a minute, and time for them to be late. */
+  private static final int FIRST_OPTIONS_MS = 62_000;
+
   private static final List<Element> RATES =
       List.of(
           Element.SAMPLING_INTERVAL,
@@ -101,6 +104,9 @@ final class SamplingRates {
   private boolean carriesTraffic;
   private boolean describesDevice;
   private boolean hasTemplateOfRates;
+
+  /** When a record was first left to the promised rate, though options of rates were announced. */
+  private long promiseUsedSinceMs = Long.MAX_VALUE;
 
   /** Whether {@link #ofDomain} is expressly about one line card or domain, and which domain. */
   private boolean describesOnePart;
@@ -310,6 +316,9 @@ final class SamplingRates {
       return rate;
     }
     router.usedUnstatedRate = true;
+    if (hasTemplateOfRates) {
+      promiseUsedSinceMs = Math.min(promiseUsedSinceMs, nowMs);
+    }
     if (promisedRate != UNSTATED_RATE && contradicted) {
       return UNUSABLE_RATE;
     }
@@ -343,6 +352,13 @@ final class SamplingRates {
 
   boolean anyUnconfirmed(long fromMs, long untilMs, int promisedRate) {
     return unconfirmed(fromMs, untilMs).anyMatch(each -> each.rate != promisedRate);
+  }
+
+  /** Whether the router's first options, which may contradict the promise, may still be to come. */
+  boolean awaitsFirstStatement(long nowMs) {
+    return router.rates().isEmpty()
+        && promiseUsedSinceMs != Long.MAX_VALUE
+        && nowMs - promiseUsedSinceMs < FIRST_OPTIONS_MS;
   }
 
   /** A statement that has come only once may be repeated at any moment. */

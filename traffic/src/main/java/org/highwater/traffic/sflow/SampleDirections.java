@@ -73,6 +73,9 @@ public final class SampleDirections {
     /** Until then, some Ethernet port is known to be beneath it. */
     long linkedUntilMs = Long.MIN_VALUE;
 
+    /** Until then, it is known to take its own samples, so no port takes them for it. */
+    long samplesItselfUntilMs = Long.MIN_VALUE;
+
     long ingressRate;
 
     /** Is 1 after each sample from ingress, and falls with each from egress. */
@@ -157,14 +160,20 @@ public final class SampleDirections {
   private Side sideOf(FlowSample sample, BooleanSupplier onlyIngress) {
     long sampler = sample.sampler();
     Port input = port(sample.input());
-    if (!input.isEthernet
+    if (isIndex(sampler) && sampler == sample.input()) {
+      input.samplesItselfUntilMs = nowMs + REMEMBERED_MS;
+    }
+    boolean takenForAnother = sampler != sample.input() && nowMs >= input.samplesItselfUntilMs;
+    if (takenForAnother
+        && !input.isEthernet
         && sample.inputPort() != 0
         && !sample.wasTakenAtItsOutput()
         && isEthernet(sampler)
         && isEthernet(sample.output())) {
       link(sampler, sample.input());
     }
-    boolean atInput = isAt(sampler, sample.input());
+    boolean atInput =
+        (sampler == sample.input() || takenForAnother) && isAt(sampler, sample.input());
     boolean atOutput = isAt(sampler, sample.output());
     if (atInput && !atOutput && (sampler == sample.input() || !mayBeAbove(sample.outputPort()))) {
       input.entered(sample);
