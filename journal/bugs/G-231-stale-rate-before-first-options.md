@@ -1,6 +1,6 @@
 # G-231. A stale `sampling_rate` was believed before the router's first options
 
-**Fixed where the options' template has come.** Otherwise it is a [stated limit](../../docs/reference/input-limits.md#settings-that-are-believed).
+**Open.** It is fixed where the options' template has come. Otherwise a switch that has just started believes a false `sampling_rate` until the router's first options. `StatedFactsTest.aStaleConfiguredRateScalesNothingBeforeOptionsThatComeUnannounced` is expected to fail.
 
 A model that had not written the code gave a real switch `sampling_rate: 1000`. Its scripted router sampled 1 in 100, and first said so 75 s later. All 4 answers were `ok` and ten times too high, as at `2fe60105`.
 

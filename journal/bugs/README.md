@@ -607,3 +607,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-942](R-942-restart-forgets-a-second-process.md). Restarted coordinators forgot that two processes had run as one switch
 - [S-932](S-932-paused-switch-gives-up-on-a-list.md). A switch that woke to a large prefix list lost the epochs of its pause
 - [S-933](S-933-unused-lists-come-first.md). A restarted switch fetched unused prefix lists before the one that it needed
+- [G-231](G-231-stale-rate-before-first-options.md). A stale `sampling_rate` was believed before the router's first options
+- [G-232](G-232-port-counted-again-at-a-bundles-member.md). A port that samples itself was counted again at a bundle's member
+- [Q-1301](Q-1301-chosen-threshold-above-its-ceiling.md). A chosen threshold passed 0.5% of the traffic where that would have fitted
+- [Q-1302](Q-1302-overview-edited-back-and-forth.md). In a busy cluster the overview's queries were edited back and forth

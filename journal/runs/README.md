@@ -58,6 +58,13 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Fault runs after the switches became witnesses](campaign-with-receipts.md)
 - [Inputs on real processes, after the last fixes](inputs-after-the-last-fixes.md)
 - [Two untraced results of the inputs, and new surveys](inputs-traced-and-surveyed.md)
+- [Choices, ranks, totals and the overview, from outside](choices-ranks-and-sites.md)
+- [The inputs after the stated facts](inputs-after-the-stated-facts.md)
+- [Recovery, signed revocations and the upgrade from `2fe60105`](test-recovery-and-upgrade.md)
+- [Testing the console, confirmed routes and sign-on](testing-the-console-and-routes.md)
+- [Testing the queued alerts and the rules for routes](testing-the-queued-alerts.md)
+- [Testing the roster, the live views and departed labels](testing-the-roster-and-departed-labels.md)
+- [The spool under faults](the-spool-under-faults.md)
 
 ## Trials as a user
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A setting gives what no export shows, and never shortens the wait for what one will show. */
 class StatedFactsTest extends ScriptedRouter {
@@ -64,6 +65,25 @@ class StatedFactsTest extends ScriptedRouter {
             send(ms, Ipfix.message(1, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 34, 4)));
           }
           if (ms == 59_050) {
+            export(1, OPTIONS, about(149, 1).with(34, 100));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+
+    assertThat(LongStream.range(0, 11)).noneMatch(collector::isComplete);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "G-231: a new switch does not wait for options whose template has not come",
+      withExceptions = AssertionError.class)
+  void aStaleConfiguredRateScalesNothingBeforeOptionsThatComeUnannounced() {
+    samplingRate = 1_000;
+    run(
+        70,
+        ms -> {
+          if (ms == 59_050) {
+            send(ms, Ipfix.message(1, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 34, 4)));
             export(1, OPTIONS, about(149, 1).with(34, 100));
           }
           export(1, FLOWS, flow(VICTIM, 1));
