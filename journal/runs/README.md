@@ -65,6 +65,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Testing the queued alerts and the rules for routes](testing-the-queued-alerts.md)
 - [Testing the roster, the live views and departed labels](testing-the-roster-and-departed-labels.md)
 - [The spool under faults](the-spool-under-faults.md)
+- [The main job and the build, after the known losses were ended](after-the-known-losses.md)
 
 ## Trials as a user
 

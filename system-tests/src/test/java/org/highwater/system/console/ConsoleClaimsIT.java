@@ -3,12 +3,14 @@ package org.highwater.system.console;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
+import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,7 +24,12 @@ class ConsoleClaimsIT extends ConsoleLab {
     String page = "queries/" + top.id() + "?epoch=" + top.firstEpoch();
     browser.go(page);
     browser.awaitText(".ranks", "No other key is above");
-    assertThat(browser.texts("td.rank")).hasSize(4).first().isEqualTo("1");
+    String path = "/v1/queries/" + top.id() + "/answers/" + top.firstEpoch();
+    List<String> stated =
+        client.call(Request.get(path)).findValues("rank").stream()
+            .map(ConsoleClaimsIT::asShown)
+            .toList();
+    assertThat(browser.texts("td.rank")).hasSize(4).isEqualTo(stated);
 
     signIn();
     browser.run(
@@ -41,6 +48,14 @@ class ConsoleClaimsIT extends ConsoleLab {
     browser.awaitText(".ranks", "3 of these are surely among the top 4, and 1 key may not be");
     assertThat(browser.texts("td.rank")).containsExactly("1", "2–3", "2–3", "4 or lower");
     browser.screenshotsAtBothWidths("ranks");
+  }
+
+  private static String asShown(JsonNode rank) {
+    String best = rank.get(0).asText();
+    if (rank.get(1).isNull()) {
+      return best + " or lower";
+    }
+    return rank.get(0).equals(rank.get(1)) ? best : best + "–" + rank.get(1).asText();
   }
 
   @Test
