@@ -31,6 +31,7 @@ So the likely trigger is the first collections of the old generation, which the 
 | --- | --- | --- |
 | `c734013d`, beside other work | 6 of 4,468 failed | `RollingChangesIT` named the old wire version, and two tests of `RolesIT` removed a member without a signature. `LostReportsTest` and seed 7 of `FULL_LINKS` are in [the spool's record](the-spool-under-faults.md). Seed 16 revises after 13.9 s, and is now marked as K-17, which weakens that test. |
 | `fbed4639` | `ConsoleClaimsIT` failed | It demanded a certain first rank of traffic that depends on the time of the run. It now compares all four shown ranks with the answer's own. No second reader has checked that. |
+| `9c0c1b85` | `OverrunIT` failed | One of its queries was refused at its start, for 11,460 counters where 11,362 were free. It passed in the two runs before. The cause is not traced, and the test is unchanged. |
 
 `LostReportsTest`'s and `PaddingSwitch`'s changes were read by a model that had not written them, and keep their assertions. `QueryChoiceTest` now demands the contract's ceiling, and no longer room for a hundred chosen queries.
 
