@@ -12,6 +12,7 @@ const NAMES = {
   answer_keys: 'Listed keys',
   plan_entries: 'Plan entries',
   window_memory: 'Memory for windows',
+  history: 'Disk for history',
   processor: 'Processor',
 };
 

@@ -105,15 +105,16 @@ public final class CostModel {
     load.answerKeys =
         query.measure().isDistinct() && !query.hasWindow() ? keys : query.listedOf(keys);
 
-    if (query.hasWindow()) {
-      load.windowBytes =
-          WindowMemory.panes(query) * paneCost(query, envelope).expected(matching, growth, sampled);
+    if (query.hasPanes()) {
+      PaneCost panes = paneCost(query, envelope);
+      load.windowBytes = WindowMemory.panes(query) * panes.expected(matching, growth, sampled);
+      load.historyBytes = panes.expectedHistory(matching, growth);
     }
     load.dropNonFinite();
     return load;
   }
 
-  /** For a query with a window. */
+  /** For a query with panes. */
   public PaneCost paneCost(Query query, Envelope envelope) {
     return new PaneCost(
         query,

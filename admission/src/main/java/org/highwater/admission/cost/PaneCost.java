@@ -6,6 +6,7 @@ import org.highwater.admission.traffic.KeyFields;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.PaneFloor;
 import org.highwater.core.budget.WindowMemory;
+import org.highwater.core.history.HistoryCost;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
@@ -85,12 +86,37 @@ public final class PaneCost {
     if (query.measure().isDistinct()) {
       return Math.min(most(envelope.total()), ofCoupons(curve, traffic * sampled));
     }
-    double total =
+    double keys = matching.keysWith(leastKept(matching, growth), growth);
+    return Math.min(most(envelope.total()), memory(keys, 0));
+  }
+
+  private double leastKept(FilteredTraffic matching, double growth) {
+    double traffic = matching.total * growth;
+    return leastKept(
         query.threshold() instanceof Threshold.ShareOfTotal
             ? Math.max(traffic, matching.wholeTotal)
-            : traffic;
-    double keys = matching.keysWith(leastKept(total), growth);
-    return Math.min(most(envelope.total()), memory(keys, 0));
+            : traffic);
+  }
+
+  /** The most disk that the query's series takes, for any traffic of this size; 0 without one. */
+  public double mostHistory(double traffic) {
+    double least =
+        Math.max(Envelope.smallestPacket(query), PaneFloor.STEP_PART * leastKept(traffic));
+    return query.isKept() ? history(traffic / least) : 0;
+  }
+
+  /** As {@link #expected}, of the disk for the query's series. */
+  double expectedHistory(FilteredTraffic matching, double growth) {
+    double most = mostHistory(envelope.total());
+    if (!query.isKept() || !matching.seen || matching.total * growth <= 0) {
+      return most;
+    }
+    double least = PaneFloor.STEP_PART * leastKept(matching, growth);
+    return Math.min(most, history(matching.keysWith(least, growth)));
+  }
+
+  private double history(double keys) {
+    return HistoryCost.bytes(query, Math.min(domain(), Math.max(HistoryCost.FEWEST_KEYS, keys)));
   }
 
   /** Adds up the keys of each octave of sizes, up to the size at which keys are thinned. */

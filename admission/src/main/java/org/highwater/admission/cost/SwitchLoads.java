@@ -32,6 +32,7 @@ public final class SwitchLoads {
   double mergeReports;
   public double answerKeys;
   public double windowBytes;
+  double historyBytes;
   double planEntries;
 
   /** Of one query's load: the most that a flood of its own traffic takes at any switch. */
@@ -69,6 +70,7 @@ public final class SwitchLoads {
     mergeReports = finite(mergeReports);
     answerKeys = finite(answerKeys);
     windowBytes = finite(windowBytes);
+    historyBytes = finite(historyBytes);
   }
 
   private double finite(double amount) {
@@ -110,6 +112,7 @@ public final class SwitchLoads {
       case ANSWER_KEYS -> answerKeys = 0;
       case PLAN_ENTRIES -> planEntries = 0;
       case WINDOW_MEMORY -> windowBytes = 0;
+      case HISTORY -> historyBytes = 0;
       case ACCURACY -> {}
     }
   }
@@ -143,6 +146,7 @@ public final class SwitchLoads {
     mergeReports += times * other.mergeReports;
     answerKeys += times * other.answerKeys;
     windowBytes += times * other.windowBytes;
+    historyBytes += times * other.historyBytes;
     planEntries += times * other.planEntries;
     return this;
   }
@@ -167,6 +171,7 @@ public final class SwitchLoads {
     mergeReports = Math.max(mergeReports, other.mergeReports);
     answerKeys += other.answerKeys;
     windowBytes += other.windowBytes;
+    historyBytes += other.historyBytes;
     planEntries += other.planEntries;
     return this;
   }
@@ -225,6 +230,7 @@ public final class SwitchLoads {
       case ANSWER_KEYS -> answerKeys;
       case PLAN_ENTRIES -> planEntries;
       case WINDOW_MEMORY -> windowBytes;
+      case HISTORY -> historyBytes;
       case ACCURACY -> 0;
     };
   }

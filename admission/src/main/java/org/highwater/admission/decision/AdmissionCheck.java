@@ -404,6 +404,7 @@ final class AdmissionCheck {
     long[] amounts = requireNonNull(shared).highest().toArray();
     amounts[Budget.ANSWER_KEYS.ordinal()] = 0;
     amounts[Budget.WINDOW_MEMORY.ordinal()] = 0;
+    amounts[Budget.HISTORY.ordinal()] = 0;
     return Cost.of(amounts);
   }
 

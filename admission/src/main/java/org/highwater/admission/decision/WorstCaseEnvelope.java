@@ -62,11 +62,13 @@ final class WorstCaseEnvelope {
     double keys = Math.min(ListingCutoff.MAX_KEYS, part * keysOfEnvelopes);
     double listed = Math.floor(listable(query, keys) / query.windowEpochs());
 
-    if (query.hasWindow()) {
+    if (query.hasPanes()) {
       double paneBytes = part * limits.of(Budget.WINDOW_MEMORY) / WindowMemory.panes(query);
       PaneCost cost = model.paneCost(query, counted);
       listed = Math.min(listed, counted.total());
-      while (listed > 0 && cost.most(listed) > paneBytes) {
+      double historyBytes = Math.max(cost.mostHistory(0), part * limits.of(Budget.HISTORY));
+      while (listed > 0
+          && (cost.most(listed) > paneBytes || cost.mostHistory(listed) > historyBytes)) {
         listed = Math.floor(listed / 1.25);
       }
     }

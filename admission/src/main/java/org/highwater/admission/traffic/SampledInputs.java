@@ -187,9 +187,9 @@ public final class SampledInputs {
    */
   private boolean entersElsewhere(Query query, FilteredTraffic matching) {
     DeviceSet sampled = within(query.filter());
-    // A window leaves no switch out.
+    // A pane leaves no switch out.
     if (sampled.isEmpty()
-        || query.hasWindow()
+        || query.hasPanes()
         || matching.matchingRows == null
         || matching.rows == 0) {
       return sampled.isEmpty();

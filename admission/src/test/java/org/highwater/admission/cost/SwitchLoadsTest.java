@@ -19,6 +19,6 @@ class SwitchLoadsTest {
 
     assertThat(load.isPriced()).isFalse();
     assertThat(load.uplinkBytes).containsExactly(0);
-    assertThat(load.highest()).isEqualTo(new Cost(7, 0, 0, 0, 0, 0, 0, 0));
+    assertThat(load.highest()).isEqualTo(new Cost(7, 0, 0, 0, 0, 0, 0, 0, 0));
   }
 }

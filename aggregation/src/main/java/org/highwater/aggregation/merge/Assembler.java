@@ -231,7 +231,7 @@ final class Assembler {
       if (!AnswerBuilder.improves(each, question.basis().devices())) {
         continue;
       }
-      boolean hasWindow = each.query().query().hasWindow();
+      boolean hasPanes = each.query().query().hasPanes();
       int index = -1;
       if (question.needsKeys() && total.words > 0) {
         DeviceSet excluded = basis.devices().minus(question.basis().devices());
@@ -240,7 +240,7 @@ final class Assembler {
                 each.query().measurement().id(),
                 total.sets,
                 excluded,
-                hasWindow ? entry.getKey() : 0);
+                hasPanes ? entry.getKey() : 0);
         index = indexes.computeIfAbsent(key, unused -> planned.size());
         if (index == planned.size()) {
           planned.add(
@@ -255,7 +255,7 @@ final class Assembler {
         scan.setExcluded(SwitchSets.write(excluded.toBitSet()));
         scan.setCutoff(Math.min(scan.getCutoff(), question.cutoff()));
       }
-      (hasWindow ? ofWindows : questions).add(new Asked(question, index));
+      (hasPanes ? ofWindows : questions).add(new Asked(question, index));
     }
     return divide(planned, scanned);
   }
@@ -352,7 +352,7 @@ final class Assembler {
 
   private AnswerBuilder.Question ask(
       AnswerBuilder.Wanted wanted, AnswerBuilder.Basis basis, Total total, List<Declarations> all) {
-    if (wanted.query().query().hasWindow()) {
+    if (wanted.query().query().hasPanes()) {
       return Panes.ask(wanted, basis, total.declared);
     }
     Function<DeviceSet, AnswerBuilder.Basis> without =

@@ -280,9 +280,9 @@ final class Merge {
     return turns.at(request.getEpoch() + group + shard);
   }
 
-  /** The memory that a query's pane may take; 0 if it has no window. Workers call it. */
+  /** The memory that a query's pane may take; 0 if it has none. Workers call it. */
   synchronized long paneBytes(PlannedQuery query) {
-    if (query.query().hasWindow() && paneBytes.isEmpty()) {
+    if (query.query().hasPanes() && paneBytes.isEmpty()) {
       paneBytes.putAll(host.windows().paneBytes(catalog, request.getEpoch()));
     }
     return paneBytes.getOrDefault(query.number(), 0L);

@@ -198,7 +198,7 @@ public final class SoloMerge {
     Map<DeviceSet, List<AnswerBuilder.Question>> byContributors = new LinkedHashMap<>();
     List<Outcome> outcomes = new ArrayList<>();
     for (PlannedQuery query : queries) {
-      if (query.query().hasWindow()) {
+      if (query.query().hasPanes()) {
         AnswerBuilder.Question ofPane =
             Panes.ask(new AnswerBuilder.Wanted(query, 0, null), basis, declared);
         outcomes.add(
@@ -324,7 +324,7 @@ public final class SoloMerge {
   public Optional<Answer> emptyAnswerTo(PlannedQuery query) {
     AnswerBuilder.Wanted wanted = new AnswerBuilder.Wanted(query, 0, null);
     AnswerBuilder.Basis nobody = AnswerBuilder.Basis.of(List.of());
-    return query.query().hasWindow()
+    return query.query().hasPanes()
         ? answerOfWindow(Panes.ask(wanted, nobody, new ErrorSummary()), ByteString.EMPTY)
         : Optional.of(
             merge.answers.answer(

@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.core.answer.KeyText;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.PaneFloor;
 import org.highwater.core.bound.SampledVolume.Stratum;

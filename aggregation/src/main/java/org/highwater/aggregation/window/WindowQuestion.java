@@ -20,6 +20,7 @@ import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.window.RunningTotals.Total;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.KeyText;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;

@@ -142,7 +142,7 @@ public final class Windows {
    */
   public Map<Long, Long> paneBytes(Catalog catalog, long epoch) {
     List<PlannedQuery> all =
-        catalog.plan().activeIn(epoch).stream().filter(each -> each.query().hasWindow()).toList();
+        catalog.plan().activeIn(epoch).stream().filter(each -> each.query().hasPanes()).toList();
     ToLongFunction<PlannedQuery> reserved =
         each -> catalog.reservedFor(each.number()).windowBytes() / WindowMemory.panes(each.query());
     long[] kept =

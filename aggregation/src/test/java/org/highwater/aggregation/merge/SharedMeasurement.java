@@ -64,7 +64,7 @@ final class SharedMeasurement {
     long number = queries.size() + 1L;
     Query query = change.apply(above(threshold));
     queries.add(new PlannedQuery(number, query, measurement, envelope, EPOCH, EPOCH, 1, 1));
-    reservedKeys.put(number, new Cost(0, 0, 0, 0, reserved, 0, 0, 0));
+    reservedKeys.put(number, new Cost(0, 0, 0, 0, reserved, 0, 0, 0, 0));
   }
 
   private static Query above(double threshold) {

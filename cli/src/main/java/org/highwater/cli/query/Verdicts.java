@@ -36,7 +36,8 @@ final class Verdicts {
     output.say("It reserves:");
     json.path("cost")
         .propertyStream()
-        .filter(cost -> !cost.getKey().equals("window_memory") || cost.getValue().asLong() > 0)
+        .filter(
+            cost -> !cost.getKey().matches("window_memory|history") || cost.getValue().asLong() > 0)
         .forEach(cost -> output.say("  " + cost(cost.getKey(), cost.getValue().asLong())));
   }
 
@@ -62,6 +63,7 @@ final class Verdicts {
       case "answer_keys" -> Figures.count(amount, "key", "keys") + " in each answer";
       case "window_memory" ->
           Figures.count(amount, "byte", "bytes") + " of each coordinator's memory";
+      case "history" -> Figures.count(amount, "byte", "bytes") + " of each coordinator's disk";
       case "plan_entries" -> Figures.count(amount, "entry", "entries") + " in the switches' plan";
       default -> Figures.amount(amount) + " " + budget.replace('_', ' ');
     };

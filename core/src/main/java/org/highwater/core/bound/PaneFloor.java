@@ -14,6 +14,12 @@ public final class PaneFloor {
   static final double SUM_PART = 0.2;
 
   /**
+   * A step of a series keeps every key whose amount exceeds the floors of the panes that hold it by
+   * this part of all the step's floors. It may drop the others.
+   */
+  public static final double STEP_PART = 0.5;
+
+  /**
    * The floors of a distinct count add up to at most so many coupons. The number does not follow
    * the query's sample, so that old panes still serve after an edit has made that smaller.
    */
@@ -27,7 +33,7 @@ public final class PaneFloor {
   public static long ofSum(Query query, Envelope envelope, double thresholdOfEpoch) {
     double epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON) * envelope.epsilonPart();
     double floor = ErrorBudgetAllocator.slackFor(SUM_PART * epsilon * thresholdOfEpoch);
-    return query.hasWindow() ? (long) Math.min(ListingCutoff.EXACT_BELOW, floor) : 0;
+    return query.hasPanes() ? (long) Math.min(ListingCutoff.EXACT_BELOW, floor) : 0;
   }
 
   /**

@@ -16,6 +16,7 @@ public enum Budget {
   /** A switch measures on one core. Costed with headroom, up to a full link. */
   PROCESSOR("microseconds an epoch on one switch's core"),
   WINDOW_MEMORY("bytes of each coordinator's memory for windows"),
+  HISTORY("bytes of each coordinator's disk for history"),
   /** No budget could buy what is asked: the switches' input or the method rules it out. */
   ACCURACY("epsilon");
 

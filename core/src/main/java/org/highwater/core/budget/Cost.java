@@ -16,8 +16,9 @@ public record Cost(
     long answerKeys,
     long planEntries,
     long processorMicros,
-    long windowBytes) {
-  public static final Cost NONE = new Cost(0, 0, 0, 0, 0, 0, 0, 0);
+    long windowBytes,
+    long historyBytes) {
+  public static final Cost NONE = new Cost(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   /** The reverse of {@link #toArray}. */
   public static Cost of(long[] amounts) {
@@ -29,7 +30,8 @@ public record Cost(
         amounts[4],
         amounts[5],
         amounts[6],
-        amounts[7]);
+        amounts[7],
+        amounts[8]);
   }
 
   /** In the order of {@link Budget}. */
@@ -42,7 +44,8 @@ public record Cost(
       answerKeys,
       planEntries,
       processorMicros,
-      windowBytes
+      windowBytes,
+      historyBytes
     };
   }
 
@@ -55,7 +58,8 @@ public record Cost(
         answerKeys + other.answerKeys,
         planEntries + other.planEntries,
         processorMicros + other.processorMicros,
-        windowBytes + other.windowBytes);
+        windowBytes + other.windowBytes,
+        historyBytes + other.historyBytes);
   }
 
   public Cost max(Cost other) {
@@ -81,6 +85,7 @@ public record Cost(
         && answerKeys <= room.answerKeys
         && planEntries <= room.planEntries
         && processorMicros <= room.processorMicros
-        && windowBytes <= room.windowBytes;
+        && windowBytes <= room.windowBytes
+        && historyBytes <= room.historyBytes;
   }
 }

@@ -51,6 +51,6 @@ public final class WindowMemory {
 
   /** How many panes a query is charged for. */
   public static int panes(Query query) {
-    return query.hasWindow() ? Math.max(FEWEST_PANES, query.windowEpochs()) : 0;
+    return query.hasPanes() ? Math.max(FEWEST_PANES, query.windowEpochs()) : 0;
   }
 }

@@ -162,7 +162,8 @@ public final class QueryJson {
                 : Checks.fraction(json.get("delta"), "delta"),
             windowEpochs(json.get("window_seconds")),
             limit(json.get("limit"), threshold),
-            early(json.get("early"), measure, threshold));
+            early(json.get("early"), measure, threshold),
+            0);
     return new QueryRequest(draft, leavesThreshold, leavesEpsilon);
   }
 

@@ -14,6 +14,7 @@ import org.highwater.core.time.Epochs;
  * @param windowEpochs how many epochs an answer covers, up to {@link #MAX_WINDOW_EPOCHS}
  * @param limit how many keys an answer lists at most, or {@link #NO_LIMIT}
  * @param early whether a key that has passed the threshold is announced before its epoch closes
+ * @param keepDays for how many days its series is kept; 0 if it has none
  */
 public record Query(
     String name,
@@ -25,11 +26,13 @@ public record Query(
     double delta,
     int windowEpochs,
     int limit,
-    boolean early) {
+    boolean early,
+    int keepDays) {
   public static final double DEFAULT_DELTA = 1e-6;
   public static final int MAX_WINDOW_EPOCHS = 60;
   public static final int NO_LIMIT = 0;
   public static final int MAX_LIMIT = 1000;
+  public static final int MAX_KEEP_DAYS = 400;
 
   public Query {
     key = List.copyOf(key);
@@ -44,12 +47,22 @@ public record Query(
       Threshold threshold,
       double epsilon,
       double delta) {
-    this(name, key, measure, filter, threshold, epsilon, delta, 1, NO_LIMIT, false);
+    this(name, key, measure, filter, threshold, epsilon, delta, 1, NO_LIMIT, false, 0);
   }
 
   /** Whether an answer covers more than one epoch. */
   public boolean hasWindow() {
     return windowEpochs > 1;
+  }
+
+  /** Whether its epochs are rolled into a series. */
+  public boolean isKept() {
+    return keepDays > 0;
+  }
+
+  /** Whether each of its answers is saved with a pane, for later windows or for its series. */
+  public boolean hasPanes() {
+    return hasWindow() || isKept();
   }
 
   /** Whether a pair must then have the same hash from one epoch to the next. */
@@ -67,15 +80,28 @@ public record Query(
 
   public Query withName(String other) {
     return new Query(
-        other, key, measure, filter, threshold, epsilon, delta, windowEpochs, limit, early);
+        other,
+        key,
+        measure,
+        filter,
+        threshold,
+        epsilon,
+        delta,
+        windowEpochs,
+        limit,
+        early,
+        keepDays);
   }
 
-  /** Whether the other has the same key, measure, window and notices, which no edit changes. */
+  /**
+   * Whether the other has the same key, measure, window, notices and series, which no edit changes.
+   */
   public boolean canBeEditedTo(Query other) {
     return key.equals(other.key)
         && measure.equals(other.measure)
         && windowEpochs == other.windowEpochs
-        && early == other.early;
+        && early == other.early
+        && keepDays == other.keepDays;
   }
 
   /** Whether it counts the same as the other, with no lower threshold and no tighter bound. */
@@ -92,12 +118,12 @@ public record Query(
 
   public Query withEpsilon(double other) {
     return new Query(
-        name, key, measure, filter, threshold, other, delta, windowEpochs, limit, early);
+        name, key, measure, filter, threshold, other, delta, windowEpochs, limit, early, keepDays);
   }
 
   public Query withFilter(Filter other) {
     return new Query(
-        name, key, measure, other, threshold, epsilon, delta, windowEpochs, limit, early);
+        name, key, measure, other, threshold, epsilon, delta, windowEpochs, limit, early, keepDays);
   }
 
   public Query withThreshold(double value) {
@@ -105,21 +131,48 @@ public record Query(
   }
 
   public Query withThreshold(Threshold other) {
-    return new Query(name, key, measure, filter, other, epsilon, delta, windowEpochs, limit, early);
+    return new Query(
+        name, key, measure, filter, other, epsilon, delta, windowEpochs, limit, early, keepDays);
   }
 
   public Query withWindowEpochs(int other) {
-    return new Query(name, key, measure, filter, threshold, epsilon, delta, other, limit, early);
+    return new Query(
+        name, key, measure, filter, threshold, epsilon, delta, other, limit, early, keepDays);
   }
 
   public Query withLimit(int other) {
     return new Query(
-        name, key, measure, filter, threshold, epsilon, delta, windowEpochs, other, early);
+        name,
+        key,
+        measure,
+        filter,
+        threshold,
+        epsilon,
+        delta,
+        windowEpochs,
+        other,
+        early,
+        keepDays);
   }
 
   public Query withEarly(boolean other) {
     return new Query(
-        name, key, measure, filter, threshold, epsilon, delta, windowEpochs, limit, other);
+        name,
+        key,
+        measure,
+        filter,
+        threshold,
+        epsilon,
+        delta,
+        windowEpochs,
+        limit,
+        other,
+        keepDays);
+  }
+
+  public Query withKeepDays(int other) {
+    return new Query(
+        name, key, measure, filter, threshold, epsilon, delta, windowEpochs, limit, early, other);
   }
 
   /** The traffic that it counts: a key or an item that is a label leaves out what has none. */
@@ -141,6 +194,16 @@ public record Query(
 
   public Query withDelta(double other) {
     return new Query(
-        name, key, measure, filter, threshold, epsilon, other, windowEpochs, limit, early);
+        name,
+        key,
+        measure,
+        filter,
+        threshold,
+        epsilon,
+        other,
+        windowEpochs,
+        limit,
+        early,
+        keepDays);
   }
 }

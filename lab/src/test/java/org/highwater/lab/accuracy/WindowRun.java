@@ -155,7 +155,7 @@ final class WindowRun {
             List.of(),
             Set.of(),
             FleetChanges.NONE,
-            Map.of(2L, new Cost(0, 0, 0, 0, 0, 0, 0, reservedByOthers)));
+            Map.of(2L, new Cost(0, 0, 0, 0, 0, 0, 0, reservedByOthers, 0)));
     if (merge != null) {
       merge.close();
     }

@@ -203,6 +203,7 @@ public final class PlanCodec {
         .setEarlierEpochs(query.windowEpochs() - 1)
         .setLimit(query.limit())
         .setEarly(query.early())
+        .setKeepDays(query.keepDays())
         .addAllSrcIp(map(filter.srcIp(), PlanCodec::encodePrefix))
         .addAllDstIp(map(filter.dstIp(), PlanCodec::encodePrefix))
         .addAllSrcPort(map(filter.srcPort(), PlanCodec::encodeRange))
@@ -272,7 +273,8 @@ public final class PlanCodec {
             entry.getDelta(),
             entry.getEarlierEpochs() + 1,
             entry.getLimit(),
-            entry.getEarly());
+            entry.getEarly(),
+            entry.getKeepDays());
     return new PlannedQuery(
         entry.getQuery() == 0 ? entry.getId() : entry.getQuery(),
         query,

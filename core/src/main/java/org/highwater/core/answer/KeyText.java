@@ -1,4 +1,4 @@
-package org.highwater.aggregation.window;
+package org.highwater.core.answer;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,20 +7,20 @@ import java.util.List;
  * A key as one string. It has labels and not their numbers, so it means the same under every
  * version of a list. Each part begins with a control character, which no label has.
  */
-final class KeyText {
+public final class KeyText {
   private static final char TEXT = 1;
   private static final char NUMBER = 2;
 
   private KeyText() {}
 
   /** Takes a key as an answer shows it. */
-  static String write(List<Object> key) {
+  public static String write(List<Object> key) {
     StringBuilder text = new StringBuilder();
     key.forEach(part -> text.append(part instanceof String ? TEXT : NUMBER).append(part));
     return text.toString();
   }
 
-  static List<Object> read(String text) {
+  public static List<Object> read(String text) {
     List<Object> key = new ArrayList<>();
     for (int start = 0, end = 1; start < text.length(); start = end++) {
       while (end < text.length() && text.charAt(end) > NUMBER) {
