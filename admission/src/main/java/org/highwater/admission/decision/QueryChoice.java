@@ -78,13 +78,13 @@ final class QueryChoice {
   }
 
   /**
-   * A share needs no knowledge of the traffic. But routers' samples resolve a number of bytes or
-   * packets whatever the traffic is, and a share only while there is enough of it.
+   * A share needs no knowledge of the traffic. But where routers sample and a filter matches little
+   * of their traffic, samples resolve only a number of bytes or packets.
    */
   private Optional<Query> threshold() {
     double useful = USEFUL_SHARE * ofDraft.leastMatchingTraffic() * draft.windowEpochs();
     boolean isSampled = !ofDraft.inputs.within(draft.filter()).isEmpty();
-    if (useful == 0 && !isSampled) {
+    if (useful == 0 && (!isSampled || ofDraft.isIdle())) {
       return threshold(
           draft::withThreshold, USEFUL_SHARE, USEFUL_SHARE, MOST_TIMES_USEFUL * USEFUL_SHARE);
     }

@@ -1,5 +1,6 @@
 package org.highwater.admission.traffic;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class EpochSample {
 
   /** Fewer sampled flows at one of thousands of switches show only chance. */
   private static final int TELLING_FLOWS = 16;
+
+  /** What does not match is taken to be so many standard errors below the sample's estimate. */
+  private static final double UNMATCHED_ERRORS = 2;
 
   /** Bytes or packets, in the network and at one switch. */
   record Amount(double total, double busiest) {
@@ -131,6 +135,30 @@ final class EpochSample {
         busiest = Math.max(busiest, Math.min(whole, times * sum - Math.sqrt(ownVariance)));
       }
       return new Amount(Math.max(busiest, total - Math.sqrt(variance)), busiest);
+    }
+
+    /** By switch, the bytes or packets that its sample shows not to match, at least. */
+    double[] unmatchedAtLeast(boolean inBytes) {
+      double[] sizes = inBytes ? uniform.bytes : uniform.packets;
+      int[] matching = uniform.select(filter, lists);
+      double[] sums = new double[bySwitch.size()];
+      double[] squares = new double[bySwitch.size()];
+      for (int row = 0, next = 0; row < uniform.size; row++) {
+        if (next < matching.length && matching[next] == row) {
+          next++;
+        } else {
+          sums[uniform.switchOf[row]] += sizes[row];
+          squares[uniform.switchOf[row]] += sizes[row] * sizes[row];
+        }
+      }
+      double[] unmatched = new double[sums.length];
+      Arrays.setAll(
+          unmatched,
+          at ->
+              Math.max(0, sums[at] - UNMATCHED_ERRORS * Math.sqrt(squares[at]))
+                  * (double) bySwitch.get(at).records()
+                  / Math.max(1, uniform.rowsAt[at]));
+      return unmatched;
     }
 
     /** The most flows that one switch's sample clearly shows; 0 if none does. */

@@ -266,9 +266,17 @@ public final class FilteredTraffic {
       wholeSums = everywhere.sums;
       SwitchFigure included = snapshot.onlyAt(filter, everywhere);
       double[] meanWeights = unfiltered ? null : meanWeights(rows, inBytes);
-      mass = meanWeights == null ? included.highest : volumes(draws, included.highest, meanWeights);
-      massSums =
-          meanWeights == null ? included.sums : volumes(drawSums, included.sums, meanWeights);
+      if (meanWeights == null) {
+        mass = included.highest;
+        massSums = included.sums;
+      } else {
+        SwitchFigure most =
+            isMostOf(included, volumes(drawSums, included.sums, meanWeights))
+                ? lessUnmatched(included, filter, lists, inBytes)
+                : included;
+        mass = volumes(draws, most.highest, meanWeights);
+        massSums = volumes(drawSums, most.sums, meanWeights);
+      }
     }
     standardErrors = errors;
     double sum = 0;
@@ -493,6 +501,29 @@ public final class FilteredTraffic {
     return passing / Math.max(1, looked);
   }
 
+  private static boolean isMostOf(SwitchFigure whole, double[] parts) {
+    return 2 * Arrays.stream(parts).sum() > Arrays.stream(whole.sums).sum();
+  }
+
+  /**
+   * The most that a filter can have matched: each switch's exact total, less what its sample shows
+   * not to match. For a filter that passes most of the traffic, that is far closer to the truth
+   * than an estimate from the matching rows.
+   */
+  private SwitchFigure lessUnmatched(
+      SwitchFigure whole, Filter filter, Map<String, PrefixList> lists, boolean inBytes) {
+    double[] most = new double[whole.bySwitch.length];
+    for (EpochSample epoch : snapshot.lastEpochs) {
+      double[] unmatched = epoch.new Matching(filter, lists, _ -> true).unmatchedAtLeast(inBytes);
+      // Traffic that is only expected has no sample.
+      Arrays.setAll(
+          most,
+          at ->
+              Math.max(most[at], whole.bySwitch[at] - (at < unmatched.length ? unmatched[at] : 0)));
+    }
+    return new SwitchFigure(most, snapshot.groups);
+  }
+
   private static double[] volumes(double[] draws, double[] whole, double[] meanWeights) {
     double[] volumes = new double[draws.length];
     for (int at = 0; at < volumes.length; at++) {
@@ -542,7 +573,9 @@ public final class FilteredTraffic {
       sum += weight;
       squares += weight * weight;
     }
-    return (sum + Math.sqrt(squares)) / (rows.length + 1);
+    // A few rows that happen to be alike do not show that all records are.
+    double deviations = squares - sum * sum / (rows.length + 1 + TELLING_ROWS);
+    return (sum + Math.sqrt(deviations)) / (rows.length + 1);
   }
 
   private static double v6Share(TrafficSample sample, int[] rows) {

@@ -38,6 +38,9 @@ public final class SampledInputs {
   /** The parts of a query's epsilon that switches can be left, from the cheapest down. */
   private static final double[] PARTS = {0.9, 0.7, 0.5, 0.35, 0.25, 0.15, 0.1, 0.05};
 
+  /** With no traffic to go by, routers and switches each get half. */
+  private static final double PART_WHILE_IDLE = 0.5;
+
   /** The chosen part keeps the predicted epsilon within this part of the asked one. */
   private static final double PLANNED_PART = 0.95;
 
@@ -134,6 +137,9 @@ public final class SampledInputs {
     if (query.measure().isDistinct() || !affects(query)) {
       return envelope;
     }
+    if (isShareOfNothing(query, matching)) {
+      return envelope.withEpsilonPart(PART_WHILE_IDLE);
+    }
     if (entersElsewhere(query, matching) && best(query, matching, envelope) > query.epsilon()) {
       return envelope;
     }
@@ -161,7 +167,9 @@ public final class SampledInputs {
       return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
     }
     double best = best(query, matching, envelope);
-    if (best <= usable * query.epsilon() || entersElsewhere(query, matching)) {
+    if (best <= usable * query.epsilon()
+        || isShareOfNothing(query, matching)
+        || entersElsewhere(query, matching)) {
       return null;
     }
     String sentence =
@@ -174,6 +182,15 @@ public final class SampledInputs {
                 query.epsilon())
             : who(query) + ", which is too few to tell keys at this threshold.";
     return new Shortage(Budget.ACCURACY, query.epsilon(), Math.min(best, 1), sentence);
+  }
+
+  /**
+   * Samples resolve any share of enough traffic. So while its switches are idle, nothing shows that
+   * a share cannot be served.
+   */
+  private static boolean isShareOfNothing(Query query, FilteredTraffic matching) {
+    return query.threshold() instanceof Threshold.Share
+        && matching.snapshot.switchesIn(query.filter()) == 0;
   }
 
   private double best(Query query, FilteredTraffic matching, Envelope envelope) {

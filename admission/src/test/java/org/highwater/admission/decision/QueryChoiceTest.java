@@ -89,6 +89,23 @@ class QueryChoiceTest {
         .isEqualTo(Threshold.shareOfMatched(0.005));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TOP,
+        TOP + ",'window_seconds':30",
+        TOP + ",'filter':{'dst_port':[7]}",
+        "'key':[],'measure':'bytes'"
+      })
+  void onIdleSampledInputAShareIsChosen(String fields) {
+    sample(0);
+
+    Query chosen = admit(fields);
+
+    assertThat(chosen.threshold()).isEqualTo(Threshold.shareOfMatched(0.005));
+    assertThat(chosen.epsilon()).isEqualTo(0.25);
+  }
+
   @Test
   void aLeftOutEpsilonIsChosenForTheGivenThreshold() {
     network.carry(RECORDS);
@@ -103,7 +120,7 @@ class QueryChoiceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 40_000, 40_000_000})
+  @ValueSource(longs = {40_000, 40_000_000})
   void onSamplesTheChoiceIsNearTheLowestThresholdThatTheySupport(long records) {
     sample(records);
 
