@@ -290,6 +290,7 @@ public final class Coordinator implements AutoCloseable {
       periodicCommands.run();
       confirmer.run();
       periodicCommands.carry(log.revocations().all());
+      periodicCommands.noteSite();
       periodicCommands.note(certificate);
       List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.

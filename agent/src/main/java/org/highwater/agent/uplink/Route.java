@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import java.util.List;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -24,6 +25,12 @@ final class Route {
   private static final int FIRST_WORD_MS = 35_000;
 
   final String address;
+
+  /** Empty for an address that no coordinator has told the switch. */
+  String site = "";
+
+  /** Whether it is the switch's usual home or one of its standbys. */
+  boolean isHolder;
 
   /** The name in the certificate that last answered at the address; empty if none has. */
   @Nullable Identity peer;
@@ -54,6 +61,9 @@ final class Route {
 
   /** The last status that it was sent, and when that and any message last left. */
   SwitchStatus status = SwitchStatus.getDefaultInstance();
+
+  /** The order of the sites that this connection has been told. */
+  List<String> toldSites = List.of();
 
   long statusSentMs;
   long sentMs;
@@ -185,6 +195,7 @@ final class Route {
     storing = false;
     probePending = false;
     framesSent = 0;
+    toldSites = List.of();
     credit = new Credit();
   }
 

@@ -1,21 +1,35 @@
 package org.highwater.agent.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Placement;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
 import org.jspecify.annotations.Nullable;
 
 /** A switch's routes to the coordinators, in the order in which it prefers them. */
 final class Routes implements Iterable<Route> {
+  /** Even where none may fail, a second connection tells the switch that its home has gone. */
+  private static final int LEAST_HOLDERS = 2;
+
   private final int id;
+  private final SiteChoice choice = new SiteChoice();
   private List<String> configured;
-  private List<String> told = List.of();
+  private Map<String, String> told = Map.of();
+  private int failuresTolerated;
+  private List<String> sites = List.of();
   private List<Route> routes = List.of();
+  private long measuredMs = Long.MIN_VALUE / 2;
 
   Routes(int id, List<String> configured) {
     this.id = id;
@@ -28,14 +42,79 @@ final class Routes implements Iterable<Route> {
     arrange();
   }
 
-  void setCoordinators(List<String> addresses) {
-    told = addresses;
+  void configureSite(Optional<String> site) {
+    choice.configure(site);
     arrange();
   }
 
+  /** Takes the aggregators that a coordinator lists. */
+  void setCoordinators(Downstream news, long nowMs) {
+    told = new HashMap<>();
+    for (int i = 0; i < news.getCoordinatorsCount(); i++) {
+      told.put(
+          news.getCoordinators(i),
+          i < news.getSitesCount() ? news.getSites(i) : Member.DEFAULT_SITE);
+    }
+    failuresTolerated = news.getFailuresTolerated();
+    arrange();
+    measure(nowMs);
+  }
+
+  /** The sites, nearest first. Empty unless there are several. */
+  List<String> sites() {
+    return sites.size() > 1 ? sites : List.of();
+  }
+
+  Map<String, Integer> roundTripsMs() {
+    return choice.roundTripsMs();
+  }
+
+  /** How many working aggregators a switch without a home wants to be connected to. */
+  int holders() {
+    return Math.max(LEAST_HOLDERS, 1 + failuresTolerated);
+  }
+
+  void measureIfDue(long nowMs) {
+    if (nowMs - measuredMs >= Epochs.LENGTH_MS) {
+      measure(nowMs);
+    }
+  }
+
+  /** Reads the round trips of the open connections, and orders the sites by them. */
+  void measure(long nowMs) {
+    measuredMs = nowMs;
+    boolean changed = false;
+    for (String site : sites()) {
+      OptionalInt leastMs =
+          routes.stream()
+              .filter(route -> route.open && route.site.equals(site))
+              .flatMapToInt(route -> requireNonNull(route.connection).leastRoundTripMs().stream())
+              .min();
+      changed |= leastMs.isPresent() && choice.measure(site, leastMs.getAsInt(), nowMs);
+    }
+    if (changed) {
+      arrange();
+    }
+  }
+
+  /**
+   * Whether to connect to it only to measure the distance of its site. A site's aggregators are
+   * tried in order, and the next one only once those before it have failed.
+   */
+  boolean isToBeMeasured(Route route, long nowMs) {
+    return sites().contains(route.site)
+        && choice.isDue(route.site, nowMs)
+        && routes.stream()
+            .takeWhile(each -> each != route)
+            .noneMatch(each -> each.site.equals(route.site) && each.failures == 0);
+  }
+
   private void arrange() {
-    List<String> addresses = told.isEmpty() ? configured : told;
-    List<String> order = new ArrayList<>(new Placement(addresses).order(id));
+    Placement placement =
+        told.isEmpty() ? new Placement(configured) : new Placement(told, failuresTolerated);
+    sites = choice.nearestFirst(placement.siteOrder(id, List.of()));
+    List<String> addresses = placement.order(id, sites);
+    List<String> order = new ArrayList<>(addresses);
     // Configured addresses stay as a last resort, in case those that it was told are unreachable.
     configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);
     Map<String, Route> known = new HashMap<>();
@@ -43,6 +122,11 @@ final class Routes implements Iterable<Route> {
     routes =
         order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
     known.values().forEach(Route::disconnect);
+    List<String> holders = placement.holders(id, sites);
+    for (Route route : routes) {
+      route.site = told.getOrDefault(route.address, "");
+      route.isHolder = holders.contains(route.address) || routes.indexOf(route) < LEAST_HOLDERS;
+    }
   }
 
   /**
@@ -50,7 +134,7 @@ final class Routes implements Iterable<Route> {
    * one connection for each switch, so the two would end each other for ever.
    */
   boolean isAlias(Route route) {
-    return !told.contains(route.address)
+    return !told.containsKey(route.address)
         && routes.stream()
             .anyMatch(other -> other.open && other.coordinator().equals(route.coordinator()));
   }

@@ -1,6 +1,7 @@
 package org.highwater.agent.uplink;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.Budgets;
@@ -103,7 +104,6 @@ public final class Uplink implements Connection.Listener {
 
   private Sender sender;
   private TimeBudget budget = TimeBudget.DEFAULT;
-  private int holders = 2;
   private @Nullable Route home;
   private long polledMs;
   private long sealedMs = Long.MIN_VALUE / 2;
@@ -147,6 +147,11 @@ public final class Uplink implements Connection.Listener {
   public void configure(List<String> coordinators) {
     routes.configure(coordinators);
     home = home != null && home.open ? home : null;
+  }
+
+  /** Names the switch's site. Without one, it takes the nearest. */
+  public void configureSite(Optional<String> site) {
+    routes.configureSite(site);
   }
 
   /** Keeps so much of the send buffer for encoded reports that are in no frame yet. */
@@ -239,6 +244,7 @@ public final class Uplink implements Connection.Listener {
     cluster.moveIfDue(now).ifPresent(this::changeCluster);
     polledMs = now;
     pacer.observe(now);
+    routes.measureIfDue(now);
     keepConnections(now);
     boolean framesWait = sendFrames(now);
     if (buffer.pollDisk() || framesWait || pacer.isWatchful()) {
@@ -289,7 +295,6 @@ public final class Uplink implements Connection.Listener {
    * number only while the switch has no home that serves.
    */
   private void keepConnections(long now) {
-    int rank = 0;
     int working = 0;
     boolean seeking = now > homeDueMs();
     boolean slow = isHomeSlow(now);
@@ -297,7 +302,11 @@ public final class Uplink implements Connection.Listener {
     boolean behind = sender.timelyBytes() > Budgets.UPLINK_BYTES_PER_SECOND;
     for (Route route : routes) {
       boolean homeless = seeking || (home != null && home.storing);
-      if (rank++ < holders || route == home || (homeless && working < holders)) {
+      if (route.isHolder
+          || route == home
+          || (homeless && working < routes.holders())
+          || isNearerThanHome(route)
+          || routes.isToBeMeasured(route, now)) {
         route.neededMs = now;
       } else if (!route.open || now - route.neededMs > KEEP_SPARE_MS) {
         route.disconnect();
@@ -336,6 +345,11 @@ public final class Uplink implements Connection.Listener {
     }
   }
 
+  /** Such a one may be no holder, in a site with more aggregators than a switch has holders. */
+  private boolean isNearerThanHome(Route route) {
+    return home != null && !route.site.equals(home.site) && routes.prefers(route, home);
+  }
+
   /** Whether the switch has just started, or has no home that serves. */
   private boolean isUnsettled(long now) {
     return home == null || !home.serving || now - startedMs < TimeBudget.HOLD_DOWN_MS;
@@ -364,6 +378,8 @@ public final class Uplink implements Connection.Listener {
       return true;
     } else if (passedMs < StatusSchedule.SHORTEST_MS) {
       return false;
+    } else if (!route.toldSites.equals(routes.sites())) {
+      return true;
     } else if (route != home) {
       return probe
           || (passedMs >= StatusSchedule.WATCHFUL_MS
@@ -467,12 +483,16 @@ public final class Uplink implements Connection.Listener {
         draft.setRival(rival.toBuilder().setAgoMs(now - rivalHeardMs));
       }
     }
+    if (!route.toldSites.equals(routes.sites())) {
+      draft.addAllSites(routes.sites());
+    }
     SwitchStatus status = draft.build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);
       route.statusSentMs = now;
       route.status = status;
+      route.toldSites = routes.sites();
       if (probe) {
         route.probePending = true;
         route.probedMs = now;
@@ -517,6 +537,7 @@ public final class Uplink implements Connection.Listener {
       if (clock.monotonicMs() - route.dialedMs > SLOW_HANDSHAKE_MS) {
         pacer.takeAnyway(Pacer.HANDSHAKE_BYTES, clock.monotonicMs());
       }
+      routes.measure(clock.monotonicMs());
       sendStatus(route, true, clock.monotonicMs());
     }
   }
@@ -545,8 +566,7 @@ public final class Uplink implements Connection.Listener {
       onProbeAnswer(route, downstream, now);
     }
     if (downstream.getCoordinatorsCount() > 0) {
-      routes.setCoordinators(downstream.getCoordinatorsList());
-      holders = Math.max(2, downstream.getHolders());
+      routes.setCoordinators(downstream, now);
       budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
     }

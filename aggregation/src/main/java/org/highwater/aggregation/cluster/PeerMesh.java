@@ -90,6 +90,7 @@ public final class PeerMesh implements Connection.Listener {
   private final Statements statements = new Statements();
   private final LoadMonitor monitor;
   private final FailureDetector detector;
+  private final SwitchHolders switchHolders;
   private final SpareCopies copies;
   private final Counter mergeBytes;
   private final Map<String, Peer> peers = new TreeMap<>();
@@ -137,7 +138,8 @@ public final class PeerMesh implements Connection.Listener {
             majority,
             clock.monotonicMs(),
             metrics);
-    copies = new SpareCopies(budget, store, link, peers.values(), metrics);
+    switchHolders = new SwitchHolders(name);
+    copies = new SpareCopies(name, switchHolders, budget, store, link, peers.values(), metrics);
     Gauge.builder("highwater.link.paced", link, own -> own.isPaced() ? own.bytesPerSecond() : 0)
         .description(
             "What this coordinator's link is taken to carry a second; 0 unless it is paced")
@@ -208,7 +210,8 @@ public final class PeerMesh implements Connection.Listener {
     }
     statements.setMembers(next.members());
     detector.setMembers(next.members());
-    copies.setCatalog(next, name);
+    switchHolders.setCatalog(next);
+    copies.setCatalog(next);
   }
 
   private void onReset(Peer peer) {
@@ -435,7 +438,11 @@ public final class PeerMesh implements Connection.Listener {
     return detector.excludedAddresses();
   }
 
-  /** How many coordinators hold each switch's frames. */
+  public SwitchHolders switchHolders() {
+    return switchHolders;
+  }
+
+  /** One more than the aggregators that may fail. At least so many hold each switch's frames. */
   public int holders() {
     return copies.holders();
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * send its own here. Each peer's {@link Replication} does the sending.
  */
 final class SpareCopies {
+  private final String name;
+  private final SwitchHolders switchHolders;
   private final TimeBudget budget;
   private final ReportStore store;
   private final InboundLink link;
@@ -24,7 +26,6 @@ final class SpareCopies {
   private final Counter sentBytes;
 
   private List<Member> aggregators = List.of();
-  private Placement placement = new Placement(List.of());
 
   /** Null unless this node is an aggregator. */
   private @Nullable Member self;
@@ -35,11 +36,15 @@ final class SpareCopies {
    * @param peers the caller keeps them up to date
    */
   SpareCopies(
+      String name,
+      SwitchHolders switchHolders,
       TimeBudget budget,
       ReportStore store,
       InboundLink link,
       Collection<Peer> peers,
       MeterRegistry metrics) {
+    this.name = name;
+    this.switchHolders = switchHolders;
     this.budget = budget;
     this.store = store;
     this.link = link;
@@ -50,10 +55,9 @@ final class SpareCopies {
             .register(metrics);
   }
 
-  void setCatalog(Catalog catalog, String name) {
+  void setCatalog(Catalog catalog) {
     boolean changed = !aggregators.equals(catalog.aggregators());
     aggregators = catalog.aggregators();
-    placement = Placement.of(catalog);
     self = aggregators.stream().filter(member -> member.name().equals(name)).findAny().orElse(null);
     holders = 1 + Placement.failuresTolerated(catalog.members());
     if (changed && self == null) {
@@ -80,13 +84,9 @@ final class SpareCopies {
     if (self == null || !view.contains(self.name())) {
       return false;
     }
-    int ownRank = placement.rank(device, self.switchAddress());
-    for (Member other : aggregators) {
-      if (view.contains(other.name()) && placement.rank(device, other.switchAddress()) < ownRank) {
-        return false;
-      }
-    }
-    return ownRank > 0 && ownRank < holders;
+    List<String> names = switchHolders.of(device);
+    int ownRank = names.indexOf(name);
+    return ownRank > 0 && names.subList(0, ownRank).stream().noneMatch(view::contains);
   }
 
   /**
@@ -115,10 +115,10 @@ final class SpareCopies {
 
   /** Which spare copy of a switch's frames that peer is sent; -1 if none. */
   private int copyOf(int device, Peer peer) {
-    int rank = placement.rank(device, peer.member.switchAddress());
-    int ahead =
-        self != null && placement.rank(device, self.switchAddress()) < rank ? rank - 1 : rank;
-    return rank < holders ? Math.min(ahead, Placement.MAX_FAILURES - 1) : -1;
+    List<String> names = switchHolders.of(device);
+    int rank = names.indexOf(peer.member.name());
+    int ownRank = names.indexOf(name);
+    return Math.min(ownRank >= 0 && ownRank < rank ? rank - 1 : rank, Placement.MAX_FAILURES - 1);
   }
 
   void receive(Peer peer, byte[] message, long now) {

@@ -47,7 +47,7 @@ final class DownstreamSender {
   private final PlanSender plan;
   private final DownstreamSchedule schedule;
   private final Map<Long, ByteString> lateTunings = new HashMap<>();
-  private List<String> coordinators = List.of();
+  private List<Member> coordinators = List.of();
   private ByteString tuning = ByteString.EMPTY;
   private EarlyTuning earlyTuning = EarlyTuning.getDefaultInstance();
   private List<SamplingLevel> levels = List.of();
@@ -77,11 +77,10 @@ final class DownstreamSender {
   void setCatalog(Catalog next, long now) {
     plan.set(next);
     schedule.onNewPlan();
-    List<String> addresses = next.aggregators().stream().map(Member::switchAddress).toList();
-    if (!addresses.equals(coordinators)) {
+    if (!next.aggregators().equals(coordinators)) {
+      coordinators = next.aggregators();
       schedule.onNewsForAll(now);
     }
-    coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
 
   void setTuning(Tuning next, long now) {
@@ -119,7 +118,9 @@ final class DownstreamSender {
         });
     if (mesh.isWorking() && session.toldCoordinators != coordinators) {
       session.toldCoordinators = coordinators;
-      news.addAllCoordinators(coordinators).setHolders(mesh.holders());
+      coordinators.forEach(
+          each -> news.addCoordinators(each.switchAddress()).addSites(each.site()));
+      news.setFailuresTolerated(mesh.holders() - 1);
       news.setRoundTripMs(budget.roundTripMs());
     }
     if (home && (serving || isStoring(session))) {

@@ -662,6 +662,9 @@ public final class Ingest implements Connection.Listener {
       takeReceipts(session, status);
     }
     session.status = status;
+    if (status.getSitesCount() > 0) {
+      mesh.switchHolders().hear(session.device, status.getSitesList());
+    }
     noteRivals(session, status);
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
     if (news && status.getHome() && !status.getReturning() && due != null) {

@@ -2,6 +2,7 @@ package org.highwater.aggregation.ingest;
 
 import java.util.List;
 import org.highwater.aggregation.cluster.QueueDelay;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Epochs;
@@ -70,7 +71,7 @@ final class SwitchSession {
 
   boolean wantsNewList;
   long newQueryMs = Long.MIN_VALUE / 2;
-  List<String> toldCoordinators = List.of();
+  List<Member> toldCoordinators = List.of();
 
   long answeredMs = Long.MIN_VALUE / 2;
 

@@ -31,7 +31,7 @@ import org.highwater.wire.tls.Serials;
  *
  * @param revokedSerials of certificates to refuse, beside those that the cluster has revoked
  * @param listen the host to bind the log, peer and switch ports to; null for each one's own host
- * @param coordinators the members that it knows, itself included
+ * @param coordinators the members that it knows, itself included. The file names only its own site
  * @param statedAggregators those of them that are aggregators by the file, and not by default
  * @param switches enrolled when the cluster is formed
  * @param adminTokenSha256 in hex: the token installed when the cluster is formed; may be null on a
@@ -64,6 +64,7 @@ public record CoordinatorConfig(
         Setting.read(file)
             .allowing(
                 "name",
+                "site",
                 "data_dir",
                 "tls",
                 "listen",
@@ -76,7 +77,11 @@ public record CoordinatorConfig(
                 "network",
                 "admission");
     String name = name(root.get("name"));
-    List<Member> members = members(root.get("coordinators"));
+    String site = root.get("site").or(Member.DEFAULT_SITE, CoordinatorConfig::name);
+    List<Member> members =
+        members(root.get("coordinators")).stream()
+            .map(member -> member.name().equals(name) ? member.inSite(site) : member)
+            .toList();
     if (members.stream().noneMatch(member -> member.name().equals(name))) {
       throw root.get("name").wrong("\"" + name + "\" is not among the coordinators");
     }

@@ -25,6 +25,7 @@ import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.message.MemberSite;
 import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedCluster;
@@ -169,6 +170,17 @@ public final class PeriodicCommands implements Runnable {
   public void note(MemberCertificate own) {
     if (state.lacks(own)) {
       sendWithoutTime(Command.newBuilder().setNoteCertificate(own));
+    }
+  }
+
+  /** Records the site that this node's configuration names. */
+  public void noteSite() {
+    String site = config.self().site();
+    if (state.catalog().members().stream()
+        .anyMatch(one -> one.name().equals(config.name()) && !one.site().equals(site))) {
+      sendWithoutTime(
+          Command.newBuilder()
+              .setNoteSite(MemberSite.newBuilder().setName(config.name()).setSite(site)));
     }
   }
 

@@ -41,6 +41,21 @@ public record Catalog(
     return members.stream().filter(Member::aggregator).toList();
   }
 
+  /** The default site for a name that is no member's. */
+  public String siteOf(String member) {
+    for (Member each : members) {
+      if (each.name().equals(member)) {
+        return each.site();
+      }
+    }
+    return Member.DEFAULT_SITE;
+  }
+
+  /** The members' sites, sorted by name. */
+  public List<String> sites() {
+    return members.stream().map(Member::site).distinct().sorted().toList();
+  }
+
   public Cost reservedFor(long query) {
     return reserved.getOrDefault(query, Cost.NONE);
   }

@@ -1,5 +1,7 @@
 package org.highwater.core.catalog;
 
+import java.util.regex.Pattern;
+
 /**
  * A coordinator of the cluster. Addresses are {@code host:port}.
  *
@@ -9,6 +11,7 @@ package org.highwater.core.catalog;
  * @param api the base URL of its HTTP API
  * @param voter whether it votes in the log. Every member has the log, and serves the API
  * @param aggregator whether it takes reports from switches, and merges them
+ * @param site where it runs, as its own configuration last said
  */
 public record Member(
     String name,
@@ -17,7 +20,28 @@ public record Member(
     String switchAddress,
     String api,
     boolean voter,
-    boolean aggregator) {
+    boolean aggregator,
+    String site) {
+  /** The site of every coordinator that names none. */
+  public static final String DEFAULT_SITE = "default";
+
+  /** The view holds no more coordinators than this. */
+  public static final int MAX_COUNT = 64;
+
+  private static final Pattern SITE_NAME = Pattern.compile("[\\w.-]{1,64}");
+
+  /** One in the default site. */
+  public Member(
+      String name,
+      String logAddress,
+      String peerAddress,
+      String switchAddress,
+      String api,
+      boolean voter,
+      boolean aggregator) {
+    this(name, logAddress, peerAddress, switchAddress, api, voter, aggregator, DEFAULT_SITE);
+  }
+
   /** An aggregator. */
   public Member(
       String name,
@@ -30,10 +54,19 @@ public record Member(
   }
 
   public Member withoutReports() {
-    return new Member(name, logAddress, peerAddress, switchAddress, api, voter, false);
+    return new Member(name, logAddress, peerAddress, switchAddress, api, voter, false, site);
   }
 
   public Member withVote(boolean votes) {
-    return new Member(name, logAddress, peerAddress, switchAddress, api, votes, aggregator);
+    return new Member(name, logAddress, peerAddress, switchAddress, api, votes, aggregator, site);
+  }
+
+  public Member inSite(String other) {
+    return new Member(name, logAddress, peerAddress, switchAddress, api, voter, aggregator, other);
+  }
+
+  /** Whether it has up to 64 letters, digits, dots and dashes. */
+  public static boolean isSiteName(String text) {
+    return SITE_NAME.matcher(text).matches();
   }
 }

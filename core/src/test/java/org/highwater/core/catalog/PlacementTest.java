@@ -14,9 +14,9 @@ class PlacementTest {
   @Property(seed = "1")
   void eachSwitchHasEveryCoordinatorOnceInItsOrder(
       @ForAll @IntRange(max = 1 << 20) int device, @ForAll @IntRange(min = 1, max = 12) int count) {
-    assertThat(
-            IntStream.range(0, count).map(index -> of(count).rank(device, address(index))).sorted())
-        .containsExactlyElementsOf(IntStream.range(0, count).boxed().toList());
+    assertThat(of(count).order(device, List.of()))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, count).mapToObj(PlacementTest::address).toList());
   }
 
   @Property(seed = "1")
@@ -28,8 +28,9 @@ class PlacementTest {
       int index = heir;
       assertThat(
               IntStream.range(0, fleet)
-                  .filter(device -> of(count).rank(device, address(0)) == 0)
-                  .filter(device -> of(count).rank(device, address(index)) == 1))
+                  .filter(device -> of(count).order(device, List.of()).indexOf(address(0)) == 0)
+                  .filter(
+                      device -> of(count).order(device, List.of()).indexOf(address(index)) == 1))
           .hasSize(each);
     }
   }
@@ -43,7 +44,8 @@ class PlacementTest {
             .boxed()
             .collect(
                 Collectors.groupingBy(
-                    device -> placement.order(device).subList(0, 2), Collectors.counting()));
+                    device -> placement.order(device, List.of()).subList(0, 2),
+                    Collectors.counting()));
     assertThat(byHomeAndHeir.values())
         .hasSize(count * (count - 1))
         .allMatch(switches -> Math.abs(switches - each) < 4.5 * Math.sqrt(each));
@@ -54,8 +56,41 @@ class PlacementTest {
       @ForAll @IntRange(min = Placement.DEALT_IDS, max = 1 << 20) int device,
       @ForAll @IntRange(max = 5) int changed) {
     List<String> others =
-        of(6).order(device).stream().filter(at -> !at.equals(address(changed))).toList();
-    assertThat(new Placement(others).order(device)).isEqualTo(others);
+        of(6).order(device, List.of()).stream().filter(at -> !at.equals(address(changed))).toList();
+    assertThat(new Placement(others).order(device, List.of())).isEqualTo(others);
+  }
+
+  @Property(seed = "1")
+  void aSwitchHasItsHomeAndFirstStandbyInItsSiteAndALastOneInTheNextNearest(
+      @ForAll @IntRange(max = 1 << 20) int device,
+      @ForAll @IntRange(min = 6, max = 12) int count,
+      @ForAll @IntRange(min = 1, max = 2) int failures) {
+    Placement placement = inThreeSites(count, failures);
+    assertThat(placement.holders(device, List.of("s1", "unknown", "s0")))
+        .doesNotHaveDuplicates()
+        .extracting(placement::siteOf)
+        .containsExactly("s1", "s1", "s0");
+  }
+
+  @Property(seed = "1")
+  void aSwitchWhoseSiteHasOneAggregatorHasAllItsStandbysElsewhere(
+      @ForAll @IntRange(max = 1 << 20) int device) {
+    Placement five = inThreeSites(5, 2);
+    Placement three = inThreeSites(3, 1);
+    assertThat(five.holders(device, List.of("s2", "s1")))
+        .extracting(five::siteOf)
+        .containsExactly("s2", "s1", "s1");
+    assertThat(three.holders(device, List.of("s2", "s1")))
+        .extracting(three::siteOf)
+        .containsExactly("s2", "s1");
+  }
+
+  private static Placement inThreeSites(int count, int failures) {
+    return new Placement(
+        IntStream.range(0, count)
+            .boxed()
+            .collect(Collectors.toMap(PlacementTest::address, index -> "s" + index % 3)),
+        failures);
   }
 
   private static Placement of(int count) {

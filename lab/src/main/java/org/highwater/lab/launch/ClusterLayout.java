@@ -79,6 +79,9 @@ record ClusterLayout(
       throws IOException {
     Map<String, Object> root = new LinkedHashMap<>();
     root.put("name", self.name());
+    if (!self.site().equals(Member.DEFAULT_SITE)) {
+      root.put("site", self.site());
+    }
     root.put("data_dir", dataDir.toString());
     root.put(
         "tls",

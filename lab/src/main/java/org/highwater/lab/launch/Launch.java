@@ -86,7 +86,9 @@ final class Launch {
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < coordinators; i++) {
       int firstPort = slot.firstPort() + i * ClusterLayout.PORTS_PER_COORDINATOR;
-      members.add(ClusterLayout.member(i, address(i, i), firstPort, spec.roles));
+      Member member = ClusterLayout.member(i, address(i, i), firstPort, spec.roles);
+      members.add(
+          spec.sites.areSeveral() ? member.inSite(Sites.name(spec.sites.dealtTo(i))) : member);
     }
     return new ClusterLayout(
         members,

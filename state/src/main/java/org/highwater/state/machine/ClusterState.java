@@ -413,6 +413,10 @@ public final class ClusterState implements ReplicatedState {
           refreshCatalog();
         }
       }
+      case NOTE_SITE -> {
+        parts.cluster.note(command.getNoteSite());
+        refreshCatalog();
+      }
       case CONFIRM_START -> {
         parts.confirmStart(command.getConfirmStart(), command.getTimestampMs());
         refreshCatalog();

@@ -21,6 +21,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.state.message.DeviceName;
 import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.message.MemberSite;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.SavedMember;
@@ -231,7 +232,19 @@ public final class MembershipState {
             Code.CONFLICT, other.getName() + " already has " + member.getLog());
       }
     }
-    members.put(member.getName(), member);
+    // Only the member itself says where it is.
+    String site = members.getOrDefault(member.getName(), member).getSite();
+    members.put(member.getName(), member.toBuilder().setSite(site).build());
+  }
+
+  void note(MemberSite named) {
+    members.computeIfPresent(
+        named.getName(),
+        (_, member) -> member.toBuilder().setSite(savedSite(named.getSite())).build());
+  }
+
+  private static String savedSite(String site) {
+    return site.equals(Member.DEFAULT_SITE) ? "" : site;
   }
 
   void replaceMembers(List<SavedMember> next) {
@@ -364,6 +377,7 @@ public final class MembershipState {
         .setApi(member.api())
         .setVoter(member.voter())
         .setTakesNoReports(!member.aggregator())
+        .setSite(savedSite(member.site()))
         .build();
   }
 
@@ -375,7 +389,8 @@ public final class MembershipState {
         saved.getSwitches(),
         saved.getApi(),
         saved.getVoter(),
-        !saved.getTakesNoReports());
+        !saved.getTakesNoReports(),
+        saved.getSite().isEmpty() ? Member.DEFAULT_SITE : saved.getSite());
   }
 
   /** Without them the switches would go on trusting the member that was removed. */

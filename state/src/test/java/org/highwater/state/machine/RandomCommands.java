@@ -28,6 +28,7 @@ import org.highwater.state.message.EndFollowUps;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.Incident;
 import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.message.MemberSite;
 import org.highwater.state.message.NameDevices;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.RecordIncidents;
@@ -107,6 +108,8 @@ final class RandomCommands {
       case NOTE_CERTIFICATE ->
           command.setNoteCertificate(
               MemberCertificate.newBuilder().setName(name()).setSerial(small()));
+      case NOTE_SITE ->
+          command.setNoteSite(MemberSite.newBuilder().setName(name()).setSite(small()));
       case SUBMIT -> command.setSubmit(submit());
       case SUBMIT_BATCH ->
           command.setSubmitBatch(

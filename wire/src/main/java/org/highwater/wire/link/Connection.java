@@ -1,6 +1,7 @@
 package org.highwater.wire.link;
 
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import org.highwater.wire.tls.Identity;
 import org.highwater.wire.tls.WireVersion;
 
@@ -57,6 +58,11 @@ public interface Connection {
   /** As it is now, or as it was when the connection closed. Nothing where the socket cannot say. */
   default Transmission transmission() {
     return Transmission.NONE;
+  }
+
+  /** The least that TCP has seen in the last minutes. Empty where the socket cannot say. */
+  default OptionalInt leastRoundTripMs() {
+    return OptionalInt.empty();
   }
 
   /** The newest {@link WireVersion} that both ends speak. */

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class KernelSockets {
   private static final int RETRANS_SEGMENTS_AT = 100;
   private static final int BYTES_ACKED_AT = 120;
   private static final int NOTSENT_BYTES_AT = 144;
+  private static final int MIN_RTT_MICROS_AT = 148;
   private static final int BYTES_SENT_AT = 200;
   private static final int BYTES_RETRANS_AT = 208;
   private static final RawUnixChannelOption INFO =
@@ -99,6 +101,18 @@ public final class KernelSockets {
 
   /** Null if the socket cannot say, or is closed. */
   static Connection.@Nullable Transmission transmissionOf(Channel socket) {
+    ByteBuffer info = infoOf(socket);
+    return info == null ? null : read(info);
+  }
+
+  /** Linux keeps the least of the last five minutes, and says -1 before the first. */
+  static OptionalInt leastRoundTripMs(Channel socket) {
+    ByteBuffer info = infoOf(socket);
+    int micros = info == null ? -1 : info.getInt(MIN_RTT_MICROS_AT);
+    return micros < 0 ? OptionalInt.empty() : OptionalInt.of(micros / 1_000);
+  }
+
+  private static @Nullable ByteBuffer infoOf(Channel socket) {
     if (!TELLS || !socket.isOpen()) {
       return null;
     }
@@ -107,7 +121,7 @@ public final class KernelSockets {
           socket instanceof NioSocketChannel ofJdk
               ? JdkSocketOption.read(ofJdk.unsafe().ch(), SOL_TCP, TCP_INFO, INFO.length())
               : socket.config().getOption(INFO);
-      return info == null ? null : read(info.order(ByteOrder.nativeOrder()));
+      return info == null ? null : info.order(ByteOrder.nativeOrder());
     } catch (ChannelException closedMeanwhile) {
       return null;
     }

@@ -24,6 +24,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.security.cert.X509Certificate;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -265,6 +266,11 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       transmission = now;
     }
     return transmission;
+  }
+
+  @Override
+  public OptionalInt leastRoundTripMs() {
+    return KernelSockets.leastRoundTripMs(channel);
   }
 
   /** The other end may have hung up, and a closed socket can no longer be asked. */

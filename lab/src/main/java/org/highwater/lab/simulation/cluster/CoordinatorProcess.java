@@ -52,6 +52,9 @@ public final class CoordinatorProcess {
   /** As its configuration gives it at its next start. */
   TimeBudget timeBudget = TimeBudget.DEFAULT;
 
+  /** Empty for the default site. */
+  String site = "";
+
   /** An earlier release's ticks named no switches. */
   boolean namesSwitches = true;
 
@@ -94,6 +97,7 @@ public final class CoordinatorProcess {
         .setPeer(host.name() + ":peers")
         .setSwitches(host.name() + ":switches")
         .setVoter(true)
+        .setSite(site)
         .build();
   }
 

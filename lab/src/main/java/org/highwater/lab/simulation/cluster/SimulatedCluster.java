@@ -14,7 +14,9 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Link;
 import org.highwater.lab.simulation.world.Network;
+import org.highwater.lab.simulation.world.NetworkPath;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.lab.sites.Sites;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
@@ -74,6 +76,7 @@ public final class SimulatedCluster {
     for (Host host : voters) {
       coordinators.add(new CoordinatorProcess(host, network, consensus, seen, forDelays(random)));
       if (scenario == Scenario.SITES) {
+        coordinators.getLast().site = Sites.name(voters.indexOf(host) % SITES);
         coordinators.getLast().timeBudget =
             new TimeBudget(TimeBudget.MAX_ROUND_TRIP_MS, TimeBudget.DEFAULT.linkBitsPerSecond());
       }
@@ -103,8 +106,10 @@ public final class SimulatedCluster {
         int oneWayMs = random.nextInt(mostOneWayMs / 4, mostOneWayMs + 1);
         for (Host from : site(one)) {
           for (Host to : site(other)) {
-            network.way(from, to).delayMs += oneWayMs;
-            network.way(to, from).delayMs += oneWayMs;
+            for (NetworkPath way : List.of(network.way(from, to), network.way(to, from))) {
+              way.distanceMs = oneWayMs;
+              way.delayMs += oneWayMs;
+            }
           }
         }
       }

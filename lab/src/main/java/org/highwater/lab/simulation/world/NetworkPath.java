@@ -5,6 +5,9 @@ public final class NetworkPath {
   public int cuts;
   public int delayMs;
 
+  /** The part of the delay that lies between two sites, and never changes. */
+  public int distanceMs;
+
   /** Frames leave their process so much later, as if they waited behind others. */
   public int frameDelayMs;
 
