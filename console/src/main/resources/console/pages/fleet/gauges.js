@@ -23,6 +23,7 @@ export const waitsForExports = (device) => device.problem?.startsWith('waits ');
 /** What is wrong with a switch, as a tone and words, or nothing. */
 export function troubleOf(device, missing) {
   if (!device.connected) return ['bad', 'not connected'];
+  if (device.problem?.startsWith('slow: ')) return ['warn', 'slow'];
   if (missing.has(device.id) || (device.problem && !waitsForExports(device))) return ['warn', missing.has(device.id) ? 'missing from answers' : 'late, or missing at times'];
   if (Math.abs(device.clock_offset_ms) > CLOCK_TOLERANCE_MS) return ['warn', `clock off by ${whole(device.clock_offset_ms)} ms`];
   if (device.stats?.throttled > 0) return ['warn', 'degraded to keep a budget'];

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
+import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
@@ -75,6 +76,7 @@ public final class Ingest implements Connection.Listener {
   private final ReportStore store;
   private final UnjudgedFrames unjudged;
   private final Tuner tuner;
+  private final SlowSwitches slow;
   private final Receipts receipts;
   private final LaterReceipts laterReceipts;
   private final Revocations revocations;
@@ -117,6 +119,7 @@ public final class Ingest implements Connection.Listener {
       ReportStore store,
       EpochWatermark watermark,
       Tuner tuner,
+      SlowSwitches slow,
       Receipts receipts,
       Revocations revocations,
       TimeBudget budget,
@@ -126,6 +129,7 @@ public final class Ingest implements Connection.Listener {
     this.mesh = mesh;
     this.store = store;
     this.tuner = tuner;
+    this.slow = slow;
     this.receipts = receipts;
     this.revocations = revocations;
     laterReceipts = new LaterReceipts(receipts);
@@ -513,6 +517,10 @@ public final class Ingest implements Connection.Listener {
     }
     long incarnation = session.status.getIncarnation();
     EpochTrailer seal = head.seal();
+    if (seal != null) {
+      long attentiveMs = mesh.isBehindSwitches() || mesh.link().isPaced() ? 0 : mesh.steadyForMs();
+      slow.onSeal(session.device, head.epoch(), mesh.time().nowMs(), attentiveMs);
+    }
     boolean isHeld = false;
     if (seal != null && !seal.isPartial()) {
       if (ranTwice(session.device, incarnation, head.epoch())) {

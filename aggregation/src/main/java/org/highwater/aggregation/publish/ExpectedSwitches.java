@@ -8,9 +8,10 @@ import org.highwater.core.time.TimeBudget;
 
 /**
  * Decides which switches an epoch's first answers wait for: those that were heard lately and are
- * keeping up. A dead switch therefore delays nothing.
+ * keeping up, less a few {@linkplain SlowSwitches slow} ones. So neither a dead switch nor a small
+ * slow one delays anything. No other class decides this.
  */
-final class ExpectedSwitches {
+public final class ExpectedSwitches {
   /**
    * After an outage, switches need this long to come back before their absence means anything. It
    * is about their longest pause between two dials.
@@ -23,13 +24,20 @@ final class ExpectedSwitches {
   private final PeerMesh mesh;
   private final EpochWatermark watermark;
   private final ReportLocations locations;
+  private final SlowSwitches slow;
   private final IntFunction<BitSet> keepingUp;
 
-  ExpectedSwitches(
+  /**
+   * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
+   *     ms
+   */
+  public ExpectedSwitches(
       PeerMesh mesh,
       ReportLocations locations,
       EpochWatermark watermark,
+      SlowSwitches slow,
       IntFunction<BitSet> keepingUp) {
+    this.slow = slow;
     this.mesh = mesh;
     this.watermark = watermark;
     this.locations = locations;
@@ -43,6 +51,7 @@ final class ExpectedSwitches {
     if (mesh.sinceOutageMs() >= RECONNECT_MS) {
       awaited.and(keepingUp.apply(TimeBudget.EXPIRY_MS));
     }
+    awaited.andNot(slow.notWorthWaitingFor(epoch, awaited, catalog));
     awaited.andNot(locations.excused(epoch));
     awaited.andNot(available);
     return awaited;

@@ -18,7 +18,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
@@ -158,8 +157,6 @@ public final class MergeScheduler {
   private boolean mergesALargeEpoch;
 
   /**
-   * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
-   *     ms
    * @param random secret
    */
   public MergeScheduler(
@@ -169,7 +166,7 @@ public final class MergeScheduler {
       MergeDispatcher merges,
       ReportLocations locations,
       EpochWatermark watermark,
-      IntFunction<BitSet> keepingUp,
+      ExpectedSwitches expected,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
@@ -177,7 +174,6 @@ public final class MergeScheduler {
     this.merges = merges;
     this.locations = locations;
     this.watermark = watermark;
-    ExpectedSwitches expected = new ExpectedSwitches(mesh, locations, watermark, keepingUp);
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     this.random = random;
     this.metrics = metrics;

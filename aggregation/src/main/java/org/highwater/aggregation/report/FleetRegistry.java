@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.PlanDelivery;
+import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.EarlyNotice;
@@ -51,6 +52,7 @@ final class FleetRegistry implements Fleet {
   private final Clock clock;
   private final PeerMesh mesh;
   private final Tuner tuner;
+  private final SlowSwitches slow;
   private final PlanDelivery delivery;
   private final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
   private final Deque<Named> named = new ArrayDeque<>();
@@ -67,12 +69,14 @@ final class FleetRegistry implements Fleet {
   private volatile int revisableEpochs = Epochs.revisableEpochs(0);
   private long askAtMs = Long.MIN_VALUE;
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
+  private volatile DeviceSet slowNow = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
 
   /** Until the report path knows better, every epoch may be revisable. */
   private volatile long firstRevisableEpoch = 1;
 
-  FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner, PlanDelivery delivery) {
+  FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner, SlowSwitches slow, PlanDelivery delivery) {
+    this.slow = slow;
     this.delivery = delivery;
     this.tuner = tuner;
     this.clock = clock;
@@ -98,6 +102,7 @@ final class FleetRegistry implements Fleet {
       BitSet switches = SwitchSets.read(heartbeat.getSwitches());
       homes.put(coordinator, new Homes(switches, now));
       delivery.hear(coordinator, switches, heartbeat);
+      slow.hear(coordinator, heartbeat);
       named.add(new Named(SwitchSets.read(heartbeat.getKeepingUp()), now));
       while (now - named.peek().heardMs() > TimeBudget.EXPIRY_MS) {
         named.poll();
@@ -216,6 +221,9 @@ final class FleetRegistry implements Fleet {
     askAtMs = enrolled.equals(catalog.enrolled()) ? askAtMs : Long.MIN_VALUE;
     firstRevisableEpoch = firstUnfinishedEpoch;
     enrolled = catalog.enrolled();
+    BitSet slowAndConnected = slow.slowAt(clusterTimeMs());
+    slowAndConnected.and(connected());
+    slowNow = DeviceSet.copyOf(slowAndConnected).intersect(enrolled);
     recentStats.keepOnly(enrolled, catalog.revokedSerials());
     restored.keepOnly(enrolled, catalog.revokedSerials());
     if (!toRestore.isEmpty() && isCaughtUp && knowsClusterTime()) {
@@ -257,6 +265,11 @@ final class FleetRegistry implements Fleet {
     Int2ObjectMap<String> homeOf = new Int2ObjectOpenHashMap<>(enrolled.size());
     homes.keySet().forEach(name -> switchesAt(name).stream().forEach(id -> homeOf.put(id, name)));
     return enrolled.stream().mapToObj(id -> device(id, homeOf.get(id))).toList();
+  }
+
+  @Override
+  public DeviceSet slowSwitches() {
+    return slowNow;
   }
 
   @Override

@@ -13,9 +13,11 @@ import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.AwaitedReports;
 import org.highwater.aggregation.publish.EpochWatermark;
+import org.highwater.aggregation.publish.ExpectedSwitches;
 import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.ReportLocations;
+import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.publish.UnfinishedEpochs;
 import org.highwater.aggregation.publish.UnfinishedEpochs.Service;
 import org.highwater.aggregation.rows.Decoder;
@@ -39,6 +41,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.core.time.TimeMemory;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.MergeMessage;
@@ -91,6 +94,7 @@ public final class ReportNode {
   private final int pacedCutoffMs;
   private final int copyAllMs;
   private final Tuner tuner = new Tuner();
+  private final SlowSwitches slow = new SlowSwitches(tuner);
   private final TrafficStatsQueue newStats = new TrafficStatsQueue();
   private final Workers workers;
   private final ReportStore store;
@@ -154,13 +158,14 @@ public final class ReportNode {
             store,
             watermark,
             tuner,
+            slow,
             log.receipts(),
             log.revocations(),
             on.budget(),
             this::takeStats,
             clock,
             metrics);
-    fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
+    fleet = new FleetRegistry(clock, mesh, tuner, slow, ingest.delivery());
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
@@ -189,7 +194,7 @@ public final class ReportNode {
             merges,
             locations,
             watermark,
-            fleet::keepingUpWithin,
+            new ExpectedSwitches(mesh, locations, watermark, slow, fleet::keepingUpWithin),
             on.random().split(),
             metrics);
     lastResort =
@@ -494,7 +499,7 @@ public final class ReportNode {
     long now = time.nowMs();
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
-
+    slow.describe(SwitchSets.read(heartbeat.getSwitches()), catalog, now, heartbeat);
     heartbeat.setFirstNeededEpoch(claimedEpoch == Long.MAX_VALUE ? 0 : claimedEpoch);
     heartbeat.setProgress(tuner.ownSumsOfLastTuning()).addAllLateProgress(tuner.takeLateSums());
     List<StatsMessage> batch =

@@ -2,6 +2,7 @@ package org.highwater.aggregation.tune;
 
 import java.util.Arrays;
 import java.util.Locale;
+import org.highwater.aggregation.tune.TrafficSoFar.Traffic;
 import org.highwater.wire.message.StatsMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class SwitchProgress {
 
     /** Of any one sum, in bytes or packets. */
     long matched;
+
+    /** The whole epoch at the switch's last pace, which no lost message makes too low. */
+    Traffic pace = Traffic.NONE;
 
     boolean outweighsFleet;
     @Nullable StatsMessage stats;
@@ -96,6 +100,23 @@ final class SwitchProgress {
   void noteTraffic(long bytes, long packets) {
     claim.bytes = Volume.plus(claim.bytes, bytes);
     claim.packets = Volume.plus(claim.packets, packets);
+  }
+
+  void notePace(long bytes, long packets) {
+    claim.pace = new Traffic(bytes, packets);
+  }
+
+  /**
+   * An idle switch tells nothing. So silence means no traffic after a silent epoch, and is unknown
+   * (null) after any other.
+   */
+  @Nullable Traffic forecast(long epoch) {
+    Claim about = claim.epoch == epoch ? claim : previous;
+    if (about.epoch != epoch) {
+      return claim.epoch < epoch - 1 ? Traffic.NONE : null;
+    }
+    return new Traffic(
+        Math.max(about.bytes, about.pace.bytes()), Math.max(about.packets, about.pace.packets()));
   }
 
   void noteMatched(long soFar) {

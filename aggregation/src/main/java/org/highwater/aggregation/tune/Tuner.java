@@ -26,6 +26,7 @@ import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the network's traffic through the current epoch, and tells every switch. Each turns that
@@ -40,7 +41,7 @@ import org.highwater.wire.message.Tuning;
  * <p>One thread owns it. Only {@link #implausible} and {@link #setMergeCapacity} are for any
  * thread.
  */
-public final class Tuner {
+public final class Tuner implements TrafficSoFar {
   private static final int EPOCHS_AHEAD = 9;
 
   /** Switches tell their progress only now and then, so a forecast may fall only this fast. */
@@ -128,6 +129,7 @@ public final class Tuner {
           device, "Switch " + device + " " + ofSwitch.implausible() + ". Its progress is ignored.");
     }
     ofSwitch.noteTraffic(progress.getBytes(), progress.getPackets());
+    ofSwitch.notePace(progress.getPaceBytes(), progress.getPacePackets());
     EpochProgress own = at(told).own;
     add(device, ofSwitch, own, Quantity.BYTES.key(), progress.getBytes());
     add(device, ofSwitch, own, Quantity.PACKETS.key(), progress.getPackets());
@@ -170,6 +172,23 @@ public final class Tuner {
       volume.add(device, before, more);
     }
     return Volume.plus(before, more);
+  }
+
+  @Override
+  public @Nullable Traffic forecastOf(int device, long some) {
+    SwitchProgress ofSwitch = bySwitch.get(device);
+    return ofSwitch == null ? Traffic.NONE : ofSwitch.forecast(some);
+  }
+
+  @Override
+  public Traffic networkSoFar(long some) {
+    if (some != epoch && some != epoch - 1) {
+      return Traffic.NONE;
+    }
+    EpochProgress told = some == epoch ? fleet : lastEpoch;
+    return new Traffic(
+        (long) told.get(Quantity.BYTES.key()).limitedSum(0),
+        (long) told.get(Quantity.PACKETS.key()).limitedSum(0));
   }
 
   /** A statistics message confirms what the switch has told of that epoch, or contradicts it. */

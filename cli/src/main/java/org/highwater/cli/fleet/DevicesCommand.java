@@ -57,6 +57,9 @@ public final class DevicesCommand extends RemoteCommand {
   @Option(names = "--problems", description = "Only those that are missing from answers, or late.")
   boolean problems;
 
+  @Option(names = "--slow", description = "Only those that keep sealing over 500 ms late.")
+  boolean slow;
+
   @Option(
       names = "--sort",
       paramLabel = "BY",
@@ -74,6 +77,7 @@ public final class DevicesCommand extends RemoteCommand {
         all.valueStream()
             .filter(device -> !disconnected || !device.path("connected").asBoolean())
             .filter(device -> !problems || device.has("problem"))
+            .filter(device -> !slow || device.path("slow").asBoolean())
             .sorted(order.comparator())
             .limit(top == null ? Long.MAX_VALUE : Math.max(0, top))
             .toList();

@@ -182,7 +182,16 @@ public final class StatusCommand extends RemoteCommand {
               + (lacking.isEmpty() ? "" : " of " + String.join(", ", lacking))
               + ": see 'highwater devices --problems'");
     }
-    DeviceSet late = DeviceSet.parse(answers.path("late").asText());
+    DeviceSet slow =
+        DeviceSet.parse(status.at("/switches/slow").asText())
+            .minus(absent)
+            .minus(DeviceSet.parse(answers.path("delayed_by_exports").asText()));
+    if (!slow.isEmpty()) {
+      concerns.add(
+          Figures.count(slow.size(), "switch is", "switches are")
+              + " slow: see 'highwater devices --slow'");
+    }
+    DeviceSet late = DeviceSet.parse(answers.path("late").asText()).minus(slow);
     if (!late.isEmpty()) {
       concerns.add(
           Figures.count(late.size(), "switch reports", "switches report")

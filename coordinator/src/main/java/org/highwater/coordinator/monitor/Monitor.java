@@ -54,6 +54,11 @@ public final class Monitor implements AutoCloseable {
             metrics,
             "highwater.switches.implausible",
             "Switches whose statistics or progress are not believed");
+    DoubleConsumer slow =
+        Gauges.settable(
+            metrics,
+            "highwater.switches.slow",
+            "Switches that sealed each of the last two epochs over 500 ms late");
     Runnable sample =
         () -> {
           answers.sample();
@@ -65,6 +70,7 @@ public final class Monitor implements AutoCloseable {
                       .filter(admission::isOutsideEnvelope)
                       .count());
           implausible.accept(admission.implausible().size());
+          slow.accept(fleet.slowSwitches().size());
           afterAnswers.run();
         };
     Monitor monitor = new Monitor();

@@ -1564,8 +1564,9 @@ components:
         id: {type: integer}
         name: {type: string}
         connected: {type: boolean}
+        slow: {type: boolean, description: It sealed each of the last two epochs over 500 ms late.}
         home: {type: [string, "null"], description: The coordinator that it reports to.}
-        problem: {type: string, description: "Why it is not in the current answers, or only in revisions."}
+        problem: {type: string, description: "Why it is not in the current answers, is only in revisions, or is slow."}
         implausible: {type: string, description: Why admission or tuning does not believe what it says of its traffic.}
         version: {type: [string, "null"], description: The build that it last ran.}
         source_delay_ms: {type: integer, description: How long after an epoch's close its live input lets it report.}
@@ -1643,6 +1644,7 @@ components:
             ids: {type: string}
             enrolled: {type: integer}
             connected: {type: integer}
+            slow: {type: string, description: Connected switches that sealed each of the last two epochs over 500 ms late.}
             declining: {type: string, description: Connected switches whose input had a gap in their last epoch.}
             implausible:
               type: object

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
@@ -90,6 +91,17 @@ class CurrentAnswersTest extends TwoNodes {
     publish(answer(1, 0, "0-15"), 100);
     assertThat(health().path("ok").asInt()).isOne();
     assertThat(a.get("/v1/devices/0").json().at("/devices/0").has("problem")).isFalse();
+  }
+
+  @Test
+  void theStatusAndTheListOfDevicesShowASlowSwitch() throws IOException {
+    publish(answer(0, 0, "0-15"), 100);
+    fleet.slow = DeviceSet.parse("1");
+
+    assertThat(a.get("/v1/status").json().at("/switches/slow").asText()).isEqualTo("1");
+    JsonNode devices = a.get("/v1/devices/0-1").json().path("devices");
+    assertThat(devices.findValuesAsText("slow")).containsExactly("false", "true");
+    assertThat(devices.findValuesAsText("problem")).singleElement().asString().startsWith("slow: ");
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
@@ -36,12 +37,18 @@ final class StillFleet implements Fleet {
   /** If it is set, it stands in for the two idle switches. */
   volatile Supplier<List<Device>> devices;
 
+  volatile DeviceSet slow = DeviceSet.EMPTY;
   volatile boolean hasHeardSwitchClocks = true;
   final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
 
   @Override
   public long firstRevisableEpoch() {
     return Math.min(heldEpoch, Epochs.at(nowMs) - revisableEpochs());
+  }
+
+  @Override
+  public DeviceSet slowSwitches() {
+    return slow;
   }
 
   @Override

@@ -102,6 +102,11 @@ public interface Fleet {
     return DeviceSet.copyOf(ids);
   }
 
+  /** The connected switches that sealed each of the last two epochs over 500 ms late. */
+  default DeviceSet slowSwitches() {
+    return DeviceSet.EMPTY;
+  }
+
   Delivery delivered();
 
   List<Peer> peers();

@@ -26,6 +26,7 @@ import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
+import org.highwater.lab.history.SealTimes;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.mix.WindowMix;
@@ -164,6 +165,7 @@ public final class Bench {
             LongUnaryOperator.identity(),
             DeviceSet.parse("0-" + (workload.switches() - 1)).minus(settings.dead()),
             outage,
+            SealTimes.ALL_TIMELY,
             firstEpoch,
             lastEpoch,
             submissions,

@@ -87,7 +87,8 @@ public record FivePromises(AnswerHistory history, Terms terms, Findings findings
   private void checkContributors() {
     history.forEachAnsweredEpoch(
         (epoch, answers) -> {
-          DeviceSet owed = terms.owedInRevisionZero(epoch);
+          DeviceSet healthy = terms.owedInRevisionZero(epoch);
+          DeviceSet owed = healthy.minus(terms.slowAndSmall(epoch, healthy));
           checkCounted(Promise.CONTRIBUTORS, answers, _ -> owed);
         });
   }

@@ -81,6 +81,12 @@ final class RecordedTerms implements Terms {
         : DeviceSet.EMPTY;
   }
 
+  /** A client cannot see a seal. So only a fault of its own excuses a switch, as it does above. */
+  @Override
+  public DeviceSet slowAndSmall(long epoch, DeviceSet owed) {
+    return DeviceSet.EMPTY;
+  }
+
   @Override
   public DeviceSet owedInTheEnd(PublishedAnswer answer) {
     return conditions.switchesThatLoseNothing(

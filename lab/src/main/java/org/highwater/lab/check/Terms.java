@@ -6,6 +6,7 @@ import java.util.Set;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.PublishedAnswer;
+import org.highwater.lab.history.SealTimes;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Truth;
@@ -27,8 +28,11 @@ public interface Terms {
   /** The coordinators that owe this epoch's deadline: none, unless they are a majority. */
   List<String> owingDeadline(long epoch);
 
-  /** The switches that every revision 0 of this epoch must count. */
+  /** The switches that every revision 0 of this epoch must count, unless they are slow. */
   DeviceSet owedInRevisionZero(long epoch);
+
+  /** Those of {@code owed} that {@link SealTimes#mayBeLeftOut} excuses. */
+  DeviceSet slowAndSmall(long epoch, DeviceSet owed);
 
   /** The switches that the last revision of this answer must count. */
   DeviceSet owedInTheEnd(PublishedAnswer answer);

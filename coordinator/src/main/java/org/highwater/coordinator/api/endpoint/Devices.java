@@ -60,6 +60,7 @@ final class Devices {
     Map<Integer, String> implausible = backend.admission().implausible();
     DeviceSet missing = current.missing();
     DeviceSet late = current.late();
+    DeviceSet slow = backend.fleet().slowSwitches();
     return Reply.json(
         Json.written(
             json -> {
@@ -71,7 +72,8 @@ final class Devices {
                       json,
                       device,
                       names.get(device.id()),
-                      problem(device, missing, late),
+                      slow.contains(device.id()),
+                      problem(device, missing, late, slow),
                       implausible.get(device.id()));
                 }
               }
@@ -98,13 +100,19 @@ final class Devices {
         .toList();
   }
 
-  /** Why the switch is not in the answers, or not in revision 0; null if it is. */
-  private static @Nullable String problem(Device device, DeviceSet missing, DeviceSet late) {
+  /**
+   * Why the switch is not in the answers, is not in revision 0, or delays it; null if none holds.
+   */
+  private static @Nullable String problem(
+      Device device, DeviceSet missing, DeviceSet late, DeviceSet slow) {
     if (!device.connected()) {
       return "not connected";
     }
     if (!device.problem().isEmpty()) {
       return device.problem().substring(0, Math.min(device.problem().length(), MAX_PROBLEM_CHARS));
+    }
+    if (slow.contains(device.id()) && !missing.contains(device.id()) && !device.waitsForExports()) {
+      return "slow: it sealed each of the last two epochs over 500 ms late. Check its load, its input, its link and its clock";
     }
     if (!missing.contains(device.id()) && !late.contains(device.id())) {
       return null;
@@ -139,6 +147,7 @@ final class Devices {
       JsonGenerator json,
       Device device,
       @Nullable String name,
+      boolean slow,
       @Nullable String problem,
       @Nullable String implausible)
       throws IOException {
@@ -148,6 +157,7 @@ final class Devices {
       json.writeStringField("name", name);
     }
     json.writeBooleanField("connected", device.connected());
+    json.writeBooleanField("slow", slow);
     json.writeStringField("home", device.home());
     json.writeStringField(
         "version",

@@ -120,6 +120,7 @@ public final class Health {
         .put("ids", catalog.enrolled().toString())
         .put("enrolled", catalog.enrolled().size())
         .put("connected", devices.stream().filter(Fleet.Device::connected).count())
+        .put("slow", backend.fleet().slowSwitches().toString())
         .put(
             "declining",
             ids(devices, one -> one.connected() && !one.problem().isEmpty()).toString());

@@ -170,6 +170,7 @@ public final class RecordedBench {
             run.playlist()::recordedEpoch,
             load.enrolled().minus(settings.dead()),
             outage,
+            seals::ms,
             run.playlist().firstEpoch() + settings.warmUpEpochs(),
             run.lastEpoch(),
             run.submissions(),

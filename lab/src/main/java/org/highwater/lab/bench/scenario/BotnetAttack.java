@@ -68,7 +68,7 @@ final class BotnetAttack implements RecordableScenario {
     return List.of(
         new Check("the /22 listed in its first epoch", listed, listed ? "listed" : "not listed"),
         Criteria.onTime(figures),
-        Criteria.nearlyAllContributeInEveryEpoch(figures),
+        Criteria.onlySlowSwitchesAreLeftOut(outcome),
         Criteria.okInEveryEpoch(figures, Criteria.OK_IN_THE_WORST_STORMS));
   }
 }

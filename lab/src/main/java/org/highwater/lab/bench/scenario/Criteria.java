@@ -1,9 +1,15 @@
 package org.highwater.lab.bench.scenario;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Coverage;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
+import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
 
@@ -38,13 +44,25 @@ final class Criteria {
         least >= NEARLY_ALL, "%.3f%% at the least", 100 * least);
   }
 
-  static Check nearlyAllContributeInEveryEpoch(Figures figures) {
-    double least =
-        figures.leastInAnEpoch(
-            epoch -> Math.min(epoch.contributing().switches(), epoch.contributing().traffic()));
+  /** Only slow switches may be lacking, and so never over 0.1% of the switches or the traffic. */
+  static Check onlySlowSwitchesAreLeftOut(Outcome outcome) {
+    Map<Long, DeviceSet> owed = new HashMap<>();
+    Map<Long, DeviceSet> lacking = new TreeMap<>();
+    for (ExpectedAnswer due : outcome.measured()) {
+      DeviceSet counted =
+          due.isMissing() ? DeviceSet.EMPTY : due.answer().contributorsOfLastEpoch();
+      DeviceSet absent = owed.computeIfAbsent(due.epoch(), outcome::owedIn).minus(counted);
+      if (!absent.isEmpty()) {
+        lacking.merge(due.epoch(), absent, DeviceSet::plus);
+      }
+    }
     return Check.of(
-        "99.9% of switches and of traffic in every epoch",
-        least >= NEARLY_ALL, "%.3f%% at the least", 100 * least);
+        "every switch in every revision 0, but for 0.1% that are slow",
+        lacking.isEmpty() && !owed.isEmpty(),
+        "%d of %d epochs lack others, %,d at the most",
+        lacking.size(),
+        owed.size(),
+        lacking.values().stream().mapToInt(DeviceSet::size).max().orElse(0));
   }
 
   static Check okInEveryEpoch(Figures figures, double share) {

@@ -20,4 +20,13 @@ final class Standard implements RecordableScenario {
         Criteria.nearlyAllContribute(figures),
         Criteria.onTime(figures));
   }
+
+  @Override
+  public List<Check> recordedCriteria(Outcome outcome, Figures figures) {
+    return List.of(
+        Criteria.allAdmitted(figures),
+        Criteria.nearlyAllOk(figures),
+        Criteria.onlySlowSwitchesAreLeftOut(outcome),
+        Criteria.onTime(figures));
+  }
 }

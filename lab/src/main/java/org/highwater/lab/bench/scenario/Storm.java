@@ -69,7 +69,7 @@ final class Storm implements RecordableScenario {
     double shareOk = kind == Event.Kind.STORM_TENFOLD ? Criteria.OK_IN_THE_WORST_STORMS : 0.95;
     return List.of(
         Criteria.onTime(figures),
-        Criteria.nearlyAllContributeInEveryEpoch(figures),
+        Criteria.onlySlowSwitchesAreLeftOut(outcome),
         Criteria.okInEveryEpoch(figures, shareOk));
   }
 

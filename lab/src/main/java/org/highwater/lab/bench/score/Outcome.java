@@ -6,6 +6,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.bench.drive.Outage;
 import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.history.SealTimes;
 import org.highwater.lab.traffic.Workload;
 
 /**
@@ -22,6 +23,7 @@ public record Outcome(
     LongUnaryOperator trafficEpoch,
     DeviceSet healthy,
     Outage outage,
+    SealTimes seals,
     long firstEpoch,
     long lastEpoch,
     List<Submission> submissions,
@@ -35,6 +37,17 @@ public record Outcome(
 
   public DeviceSet expectedIn(long epoch) {
     return healthy.minus(outage.unreachableIn(epoch));
+  }
+
+  /** Those that are expected in the epoch, less the slow ones that it need not wait for. */
+  public DeviceSet owedIn(long epoch) {
+    DeviceSet expected = expectedIn(epoch);
+    return expected.minus(
+        seals.mayBeLeftOut(
+            epoch,
+            expected,
+            DeviceSet.parse("0-" + (workload.switches() - 1)),
+            id -> workload.records(id, trafficEpoch.applyAsLong(epoch))));
   }
 
   public List<ExpectedAnswer> measured() {

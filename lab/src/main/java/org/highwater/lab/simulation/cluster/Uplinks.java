@@ -47,6 +47,8 @@ public final class Uplinks implements Network.Tap {
 
   private record Run(Host from, long incarnation, long epoch) {}
 
+  private record Report(int device, long epoch) {}
+
   private static final class Received {
     final BitSet sequences = new BitSet();
     @Nullable FrameHead sealed;
@@ -107,6 +109,7 @@ public final class Uplinks implements Network.Tap {
   private final Map<Host, Use> arrived = new HashMap<>();
   private final Map<Connection, Long> incarnations = new HashMap<>();
   private final Map<Connection, FrameFragments> fragments = new HashMap<>();
+  private final Map<Report, Long> sealsReadMs = new HashMap<>();
   private final Map<Run, Received> runs = new HashMap<>();
 
   Uplinks(Timeline timeline) {
@@ -120,6 +123,12 @@ public final class Uplinks implements Network.Tap {
   /** Its messages alone, by when they were read, which is later if they waited in a socket. */
   public Use arrivedFrom(Host device) {
     return arrived.computeIfAbsent(device, unused -> new Use());
+  }
+
+  /** From the close until a coordinator first read the switch's seal; 0 if none has. */
+  public long sealLateMs(int device, long epoch) {
+    long closeMs = Epochs.closeMs(epoch);
+    return sealsReadMs.getOrDefault(new Report(device, epoch), closeMs) - closeMs;
   }
 
   private static boolean isSwitch(Host host) {
@@ -178,6 +187,10 @@ public final class Uplinks implements Network.Tap {
                 Timeline.epochLabel(frame.epoch()),
                 from,
                 seal == null ? "" : seal.isPartial() ? ", which abstains" : ", the seal"));
+    if (seal != null) {
+      sealsReadMs.putIfAbsent(
+          new Report(from.identity().switchId(), frame.epoch()), timeline.nowMs());
+    }
     Run run = new Run(from, incarnation, frame.epoch());
     Received received = runs.computeIfAbsent(run, unused -> new Received());
     if (!received.sequences.get(frame.sequence())

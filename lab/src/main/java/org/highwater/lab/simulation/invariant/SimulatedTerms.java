@@ -18,12 +18,14 @@ import org.highwater.lab.bench.score.Usage;
 import org.highwater.lab.check.Terms;
 import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.PublishedAnswer;
+import org.highwater.lab.history.SealTimes;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Truth;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.cluster.Traffic.Flow;
 import org.highwater.lab.simulation.cluster.Uplinks;
 import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.FaultKind;
@@ -67,6 +69,17 @@ record SimulatedTerms(Evidence run) implements Terms {
     return run.leaveAMajority(run.faults.during(Epochs.closeMs(epoch), deadlineMs))
         ? allBut(device -> Faults.impair(faults, device))
         : DeviceSet.EMPTY;
+  }
+
+  @Override
+  public DeviceSet slowAndSmall(long epoch, DeviceSet owed) {
+    SealTimes seals = run.seen.uplinks::sealLateMs;
+    return seals.mayBeLeftOut(
+        epoch,
+        owed,
+        enrolled(),
+        id -> run.cluster.traffic.flows(id, epoch).stream().mapToLong(Flow::bytes).sum(),
+        id -> run.cluster.traffic.flows(id, epoch).stream().mapToLong(Flow::packets).sum());
   }
 
   /**

@@ -14,6 +14,7 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Outage;
 import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.history.SealTimes;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,7 @@ class FiguresTest {
             epoch -> epoch,
             BOTH,
             Outage.NONE,
+            SealTimes.ALL_TIMELY,
             10,
             11,
             submissions,
