@@ -10,6 +10,13 @@ export const Notice = ({ tone, title, children }) => html`
 
 export const Failure = ({ error }) => error && html`<${Notice} tone="bad" title=${error.title ?? 'That failed'}>${error.message}<//>`;
 
+/** Says so if no key could reach a query's threshold inside its envelope. */
+export const LowEnvelope = ({ envelope }) => envelope?.below_threshold && html`
+  <${Notice} tone="warn" title="Its envelope is below its threshold">
+    A key that reaches the threshold takes the traffic outside the envelope. That answer is true to its bound, but is ok only while there is spare capacity.
+  <//>
+`;
+
 /** The coordinator's warnings about a query. */
 export const QueryWarnings = ({ warnings }) => warnings?.map((warning) => html`<${Notice} tone="warn" title="Check its filter">${warning}<//>`);
 

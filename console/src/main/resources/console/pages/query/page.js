@@ -4,7 +4,7 @@ import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
 import { ageSeconds, digest, dueEpoch, noteQuery, trailingOf } from '../../link/live.js';
-import { Badge, Card, Choice, Empty, Failure, Field, FormButton, Notice, QueryWarnings, mayChange } from '../../parts/basics.js';
+import { Badge, Card, Choice, Empty, Failure, Field, FormButton, LowEnvelope, Notice, QueryWarnings, mayChange } from '../../parts/basics.js';
 import { AnswerBadges, Legend } from '../../parts/condition.js';
 import { EndingRules } from '../../parts/ending-rules.js';
 import { QueryText } from '../../parts/query-text.js';
@@ -182,6 +182,7 @@ export function QueryPage({ id, me, status, queries, recent, catchingUp, params 
   if (!saved) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
   return html`
     <${Heading} saved=${saved} me=${me} />
+    ${saved.state === 'standing' && html`<${LowEnvelope} envelope=${saved.envelope} />`}
     ${saved.state === 'standing' && JSON.stringify(saved.query.filter ?? {}).includes('@') && html`<${LabelWarnings} key=${saved.version} id=${id} />`}
     <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} catchingUp=${catchingUp} params=${params} />
   `;

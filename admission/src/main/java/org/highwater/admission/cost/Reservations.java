@@ -19,6 +19,7 @@ import org.highwater.core.budget.Cost;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
@@ -154,7 +155,7 @@ public final class Reservations {
             plan,
             new Ledger(Map.of(), new EveryRecord(Set.of(), 1), nothing, nothing),
             new ModelError(none, none));
-    Map<Long, List<PlannedQuery>> standing = group(plan.standing());
+    Map<Long, List<PlannedQuery>> standing = group(holding(plan, snapshot));
     Map<Long, List<PlannedQuery>> ran = group(plan.activeIn(snapshot.epoch));
     Map<Long, Charge> charges = new HashMap<>();
     SwitchLoads expected = none.copy();
@@ -191,6 +192,24 @@ public final class Reservations {
         new ModelError(error, partOf(error, expectedInside, expected)));
   }
 
+  /**
+   * The standing queries, each at the least threshold at which it will still be counted. After a
+   * list has raised its least limit, switches count a window as finely as before until the earlier
+   * epochs have left it.
+   */
+  private static List<PlannedQuery> holding(Plan plan, TrafficSnapshot snapshot) {
+    return plan.standing().stream()
+        .map(
+            each -> {
+              PlannedQuery now = plan.atLeastThreshold(each, snapshot.epoch + 1);
+              return KeyThresholds.windowedColumn(each.query()).isPresent()
+                      && now.query().threshold().value() < each.query().threshold().value()
+                  ? now
+                  : each;
+            })
+        .toList();
+  }
+
   /** The same charges, with new queries priced from a later snapshot that has the same places. */
   public Reservations carriedOverTo(TrafficSnapshot later) {
     return new Reservations(model, new FilteredTrafficCache(later), plan, ledger, error);
@@ -198,7 +217,7 @@ public final class Reservations {
 
   /** The same snapshot with another plan. Prices only the measurements that differ. */
   public Reservations with(Plan other) {
-    Map<Long, List<PlannedQuery>> standing = group(other.standing());
+    Map<Long, List<PlannedQuery>> standing = group(holding(other, snapshot));
     List<String> changedLists =
         other.lists().stream()
             .map(ListVersion::name)

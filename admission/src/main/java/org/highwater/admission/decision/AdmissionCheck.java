@@ -13,6 +13,7 @@ import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.CpuCost;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.cost.SwitchLoads;
+import org.highwater.admission.cost.ThresholdEnvelope;
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
@@ -205,7 +206,7 @@ final class AdmissionCheck {
   private Envelope envelopeForTraffic(int others) {
     Envelope estimated = matching.envelope(query.threshold(), standing.snapshot.growth);
     if (matching.seen) {
-      return estimated;
+      return ThresholdEnvelope.cover(query, estimated, standing.snapshot.growth);
     }
     Envelope worstCase = WorstCaseEnvelope.of(query, model, limits, standing, others);
     return worstCase.busiestSwitch() > estimated.busiestSwitch() ? worstCase : estimated;

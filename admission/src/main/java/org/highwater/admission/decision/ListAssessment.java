@@ -15,7 +15,6 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.list.PrefixList;
-import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
@@ -40,10 +39,7 @@ final class ListAssessment {
     this.before = before;
     this.model = model;
     this.limits = limits;
-    after =
-        before.with(
-            before.plan.withList(
-                new ListVersion(0, name, 0, 0, PlannedQuery.STANDING, 0, content)));
+    after = before.with(before.plan.withNextList(name, content, before.snapshot.epoch + 1));
     users = after.plan.standing().stream().filter(query -> query.uses(name)).toList();
   }
 

@@ -185,6 +185,12 @@ final class TestNetwork {
     lists.add(new ListVersion(++version, name, 1, 0, PlannedQuery.STANDING, 0, content));
   }
 
+  void replaceList(ListVersion next) {
+    version++;
+    lists.removeIf(list -> list.name().equals(next.name()));
+    lists.add(next);
+  }
+
   Verdict assess(Query query) {
     return policy.assess(query, catalog());
   }

@@ -21,6 +21,10 @@ final class Verdicts {
             .formatted(
                 traffic(envelope.path("total").asDouble(), unit),
                 traffic(envelope.path("busiest_switch").asDouble(), unit)));
+    if (envelope.path("below_threshold").asBoolean()) {
+      output.note(
+          "That is below its threshold, so an answer that lists a key is ok only while there is spare capacity.");
+    }
     JsonNode traffic = json.path("traffic");
     if (traffic.isObject()) {
       output.say(

@@ -1376,6 +1376,7 @@ components:
         total: {type: number}
         busiest_switch: {type: number}
         unit: {enum: [bytes, packets, pairs]}
+        below_threshold: {type: boolean, description: "If true, the total is below the query's absolute threshold, so an answer that lists a key is ok only while there is spare capacity."}
         covers_sampled_input: {type: boolean, description: "If false, matching traffic at a switch with sampled input is outside the envelope."}
         from_epoch: {type: integer, description: "The first epoch for which it holds. Not in the 201, which states the first envelope."}
     Cost:

@@ -125,6 +125,15 @@ public record Envelope(
     return Math.min(busiestSwitch, total / Math.max(1, spread));
   }
 
+  /**
+   * Whether a key would have to take the traffic outside it to reach the query's threshold. A
+   * share's threshold follows the traffic, so this holds only for an absolute one.
+   */
+  public boolean isBelowThreshold(Query query) {
+    return query.threshold() instanceof Threshold.Absolute
+        && total * query.windowEpochs() < query.threshold().value();
+  }
+
   /** What the smallest packet adds to a query's measure. */
   public static double smallestPacket(Query query) {
     return query.measure().kind() == Measure.Kind.BYTES ? 20 : 1;

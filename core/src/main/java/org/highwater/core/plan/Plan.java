@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
@@ -212,6 +213,20 @@ public record Plan(
   public Plan withQueries(List<PlannedQuery> others) {
     return new Plan(
         version, baseVersion, validFromEpoch, secrets, switches, others, lists, superseded);
+  }
+
+  /** The same plan, as if a prefix list were to have this content after that epoch. */
+  public Plan withNextList(String name, PrefixList content, long lastEpoch) {
+    Stream<ListVersion> older =
+        lists.stream()
+            .map(
+                each ->
+                    each.isStanding() && each.name().equals(name)
+                        ? each.endingWith(lastEpoch)
+                        : each);
+    ListVersion next =
+        new ListVersion(0, name, 0, lastEpoch + 1, PlannedQuery.STANDING, 0, content);
+    return withLists(Stream.concat(older, Stream.of(next)).toList());
   }
 
   /** The same plan with this in place of the newest version of a prefix list. */

@@ -111,6 +111,7 @@ public final class QueryViews {
     json.withObjectProperty("envelope")
         .put("total", envelope.total())
         .put("busiest_switch", envelope.busiestSwitch())
+        .put("below_threshold", envelope.isBelowThreshold(stored.planned().query()))
         .put("from_epoch", stored.newest().envelopeFromEpoch());
     admission
         .trafficOf(stored.planned())
@@ -194,6 +195,7 @@ public final class QueryViews {
         .put("total", envelope.total())
         .put("busiest_switch", envelope.busiestSwitch())
         .put("unit", unit)
+        .put("below_threshold", envelope.isBelowThreshold(query))
         .put("covers_sampled_input", envelope.leavesRoomForSampling());
     ObjectNode amounts = json.putObject("cost");
     long[] byBudget = cost.toArray();
