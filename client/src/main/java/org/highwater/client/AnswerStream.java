@@ -1,5 +1,10 @@
 package org.highwater.client;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.List;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -22,9 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class AnswerStream implements AutoCloseable {
   private static final int BUFFER_BYTES = 32 * 1024;
 
+  /** Every answer is longer than this. */
+  private static final int COMMENT_BYTES = 100;
+
   private final ClientSettings settings;
   private final @Nullable SSLContext tls;
   private final ClusterPin cluster;
+  private final CoordinatorOrder order;
   private final String path;
   private final AnswerListener listener;
   private final Thread thread;
@@ -39,20 +48,25 @@ public final class AnswerStream implements AutoCloseable {
   private int failuresInARow;
   private long readAtMs;
 
+  /** A coordinator of the nearest site, for which the stream has just left a far one. */
+  private Optional<URI> nearer = Optional.empty();
+
   AnswerStream(
       ClientSettings settings,
       @Nullable SSLContext tls,
       ClusterPin cluster,
-      int firstCoordinator,
+      CoordinatorOrder order,
+ Supplier<List<URI>> firstOrder,
       StreamStart start,
       AnswerListener listener) {
     this.settings = settings;
     this.tls = tls;
     this.cluster = cluster;
+    this.order = order;
     this.path = start.path();
     this.lastEventId = start.lastEventId();
     this.listener = listener;
-    this.thread = new Thread(() -> run(firstCoordinator), "highwater-stream");
+    this.thread = new Thread(() -> run(firstOrder.get()), "highwater-stream");
     thread.setDaemon(true);
   }
 
@@ -81,13 +95,22 @@ public final class AnswerStream implements AutoCloseable {
     closed = true;
   }
 
-  private void run(int first) {
-    int count = settings.coordinators().size();
+  private void run(List<URI> firstOrder) {
+    int count = firstOrder.size();
+    Deque<URI> untried = new ArrayDeque<>(firstOrder);
     try {
-      for (int index = first; !closed; index = (index + 1) % count) {
-        URI coordinator = settings.coordinators().get(index);
+      while (!closed) {
+        URI coordinator = untried.remove();
         String why = follow(coordinator, failuresInARow / count);
-        if (!closed) {
+        if (nearer.isPresent()) {
+          untried = new ArrayDeque<>(order.from(nearer.get()));
+          nearer = Optional.empty();
+        } else if (!closed) {
+          order.onFailure(coordinator);
+          if (failuresInARow == 0 || untried.isEmpty()) {
+            untried = new ArrayDeque<>(order.from(coordinator));
+            untried.add(untried.remove());
+          }
           listener.onLost(coordinator, String.valueOf(why));
           if (++failuresInARow % count == 0) {
             Thread.sleep(Failover.pauseMs(failuresInARow / count - 1));
@@ -179,6 +202,11 @@ public final class AnswerStream implements AutoCloseable {
         failuresInARow = 0; // Not at the first read: a greeting and a hang-up must still back off.
       }
       parser.accept(buffer, length);
+      // A move is cheapest between two epochs' answers, when only a comment line has come.
+      nearer = length < COMMENT_BYTES ? order.nearerThan(coordinator) : Optional.empty();
+      if (nearer.isPresent()) {
+        return;
+      }
     }
   }
 

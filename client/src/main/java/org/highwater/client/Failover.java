@@ -42,18 +42,29 @@ final class Failover {
   private final HttpClient http;
   private final ClusterPin cluster;
 
-  /** The last to reply. Starting there pays for a frozen coordinator once, not every time. */
-  private volatile int preferred;
+  private final CoordinatorOrder order;
 
   Failover(ClientSettings settings, @Nullable SSLContext tls, ClusterPin cluster) {
     this.settings = settings;
     this.cluster = cluster;
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+    order =
+        new CoordinatorOrder(
+            settings.coordinators(), Nearness::nearest, this::isReady, CoordinatorOrder.REVIEW_EVERY);
   }
 
-  int preferred() {
-    return preferred;
+  CoordinatorOrder order() {
+    return order;
+  }
+
+  private boolean isReady(URI coordinator) {
+    try {
+      long timeoutMs = settings.idleTimeout().toMillis();
+      return attempt(coordinator, Request.get("/readyz"), null, timeoutMs).statusCode() == 200;
+    } catch (UnavailableException e) {
+      return false;
+    }
   }
 
   Reply send(Request request) {
@@ -64,20 +75,17 @@ final class Failover {
    * @param workMs how much longer than usual a coordinator may work on it
    */
   Reply send(Request request, long totalTimeoutMs, long workMs) {
-    List<URI> coordinators = settings.coordinators();
+    List<URI> coordinators = order.forRequest();
     long extraMs = workMs + String.valueOf(request.body()).length() / CHARS_PER_MS;
     long deadlineMs = nowMs() + totalTimeoutMs + extraMs;
     Map<URI, String> failures = new LinkedHashMap<>();
-    int first = preferred;
     long lastChange = 0;
     for (int round = 0; ; round++) {
       long timeoutMs = (settings.attemptTimeout().toMillis() << Math.min(round, 4)) + extraMs;
       long pauseMs = pauseMs(round);
       int untrusted = 0;
       int ofOtherClusters = 0;
-      for (int step = 0; step < coordinators.size(); step++) {
-        int index = (first + step) % coordinators.size();
-        URI coordinator = coordinators.get(index);
+      for (URI coordinator : coordinators) {
         long leftMs = deadlineMs - nowMs();
         if (leftMs <= 0) {
           throw unavailable(failures);
@@ -108,7 +116,7 @@ final class Failover {
               return reply;
             }
           } else if (reply.status() < 500) {
-            preferred = index;
+            order.onReply(coordinator);
             return reply;
           }
           failures.put(coordinator, reply.problem().getMessage());
@@ -119,6 +127,7 @@ final class Failover {
           failures.put(coordinator, e.getMessage());
           untrusted += isUntrusted(e) ? 1 : 0;
         }
+        order.onFailure(coordinator);
       }
       if (untrusted == coordinators.size()) {
         throw unavailable(failures);

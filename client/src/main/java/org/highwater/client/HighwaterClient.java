@@ -1,5 +1,6 @@
 package org.highwater.client;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -269,13 +270,19 @@ public final class HighwaterClient implements AutoCloseable {
 
   /** Starts at the coordinator that last replied to this client. */
   public AnswerStream follow(StreamStart start, AnswerListener listener) {
-    return follow(failover.preferred(), start, listener);
+    return follow(failover.order()::forRequest, start, listener);
   }
 
-  /** Starts at this index into the coordinators, modulo their number, to spread many streams. */
+  /**
+   * Starts at this index into the coordinators of the nearest site, modulo their number, to spread
+   * many streams.
+   */
   public AnswerStream follow(int firstCoordinator, StreamStart start, AnswerListener listener) {
-    int first = Math.floorMod(firstCoordinator, settings.coordinators().size());
-    AnswerStream stream = new AnswerStream(settings, tls, cluster, first, start, listener);
+    return follow(() -> failover.order().spread(firstCoordinator), start, listener);
+  }
+
+  private AnswerStream follow(Supplier<List<URI>> firstOrder, StreamStart start, AnswerListener listener) {
+    AnswerStream stream = new AnswerStream(settings, tls, cluster, failover.order(), firstOrder, start, listener);
     streams.add(stream);
     stream.ended().whenComplete((done, failure) -> streams.remove(stream));
     return stream.start();
