@@ -2,6 +2,7 @@
 import { clock, counted, duration, epochTime, whole } from '../format.js';
 import { Badge, Card, Figure, Notice, Table } from '../parts/basics.js';
 import { Capacity } from '../parts/budgets.js';
+import { SitesCard } from '../parts/sites.js';
 import { html } from '../view.js';
 
 const works = (member) => member.reachable && member.in_log !== false;
@@ -49,6 +50,7 @@ export function ClusterPage({ status, recent }) {
         ${status.coordinators.map((member) => html`<${Member} key=${member.name} member=${member} asked=${!status.unanswered && status.name} />`)}
       <//>
     <//>
+    <${SitesCard} sites=${status.sites} />
     <${Card} title="Room for queries" aside="a query is refused when a budget would pass 100%"><div class="capacity"><${Capacity} capacity=${status.capacity} /></div><//>
   `;
 }

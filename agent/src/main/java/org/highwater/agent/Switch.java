@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.Optional;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -578,8 +579,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   /** Replaces the coordinators that it was started with. */
-  void configure(List<String> coordinators) {
+  void configure(List<String> coordinators, Optional<String> site) {
     uplink.configure(coordinators);
+    uplink.configureSite(site);
   }
 
   /** Keeps the revocations that it is told of across restarts. Call it before anything else. */

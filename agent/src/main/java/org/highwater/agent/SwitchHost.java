@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.Optional;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -133,6 +134,7 @@ public final class SwitchHost implements AutoCloseable {
               settings.revocationsFile().resolveSibling("switches.receipt"),
               file -> new ReceiptFile(file, receiptWriter)));
       node.spoolTo(SpoolFile.in(settings.revocationsFile().resolveSibling("")));
+      node.configure(settings.coordinators(), settings.site());
       node.describeAs(software);
     }
 
@@ -218,14 +220,14 @@ public final class SwitchHost implements AutoCloseable {
 
   /** Changes whom a switch connects to, and as whom, at the cost of no epoch. */
   public void reconnect(
-      int id, List<String> coordinators, Credentials credentials, List<BigInteger> revokedSerials)
+      int id, List<String> coordinators, Optional<String> site, Credentials credentials, List<BigInteger> revokedSerials)
       throws IOException {
     Hosted hosted = running.get(id);
     if (hosted != null) {
       hosted.dialer.use(credentials);
       hosted.thread.execute(
           () -> {
-            hosted.node.configure(coordinators);
+            hosted.node.configure(coordinators, site);
             hosted.node.revoke(revokedSerials);
           });
     }

@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.Optional;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.highwater.wire.tls.Credentials;
  * @param id must be the one in its certificate
  * @param coordinators {@code host:port} of coordinators' switch ports; it learns of others from
  *     them
+ * @param site without one, it takes the nearest
  * @param revokedSerials of coordinators' certificates that it refuses from its start
  * @param revocationsFile where it keeps the revocations that it is told of; its receipts and its
  *     spool go beside that
@@ -19,6 +21,7 @@ import org.highwater.wire.tls.Credentials;
 public record SwitchSettings(
     int id,
     List<String> coordinators,
+    Optional<String> site,
     Credentials credentials,
     RecordSource source,
     List<BigInteger> revokedSerials,

@@ -3,6 +3,7 @@ import { EPOCH_MS, bitRate, epochTime, idsIn, percent, scaled, titleOf, whole } 
 import { useRead } from '../../link/hooks.js';
 import { currentOf } from '../../link/live.js';
 import { Badge, Card, Choice, Empty, Failure, Figure, Meter, Notice, Table } from '../../parts/basics.js';
+import { bySite } from '../../parts/sites.js';
 import { SwitchMap } from '../../parts/switch-map.js';
 import { adjust, href } from '../../route.js';
 import { html, useMemo, useState } from '../../view.js';
@@ -91,7 +92,7 @@ function Fleet({ devices, status, queries, recent, params }) {
     <div class="figures">
       <${Figure} label="Connected" value="${whole(fleet.connected)} of ${whole(devices.length)}" tone=${away ? 'bad' : ''}>${away ? `${whole(away)} disconnected` : 'every switch'}<//>
       <${Figure} label="Missing from answers" value=${answeredEpoch ? whole(missing.size) : '–'} tone=${missing.size ? 'warn' : ''}>
-        ${answeredEpoch ? `at ${epochTime(answeredEpoch)}` : 'no answers yet'}
+        ${answeredEpoch ? `at ${epochTime(answeredEpoch)}${bySite([...missing], status.sites)}` : 'no answers yet'}
       <//>
       <${Figure} label="Traffic" value=${bitRate(fleet.traffic)}>their reports take ${bitRate(fleet.reports)}<//>
       <${Figure} label="Most counters needed" value=${whole(fleet.counters)}>${percent(fleet.counters / COUNTERS)} of a switch's ${whole(COUNTERS)}<//>

@@ -12,6 +12,7 @@ export function SwitchCard({ device, trouble }) {
   `;
   const rows = [
     device.connected && device.problem && [waitsForExports(device) ? 'Delay' : 'Problem', device.problem],
+    device.site && ['Site', device.site],
     ['Reports to', device.home ?? 'nobody'],
     ['Clock offset', `${whole(device.clock_offset_ms)} ms`],
     stats && ['Last sealed', dateTime(closeOf(stats.epoch))],

@@ -1,5 +1,6 @@
 package org.highwater.coordinator;
 
+import org.highwater.coordinator.api.endpoint.Health;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.FunctionCounter;
@@ -175,9 +176,7 @@ public final class Coordinator implements AutoCloseable {
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
-    owned(
-        ApiServer.start(
-            new Backend(
+    Backend backend = new Backend(
                 config,
                 state,
                 log,
@@ -186,7 +185,8 @@ public final class Coordinator implements AutoCloseable {
                 fleet,
                 reports.switchCertificates(),
                 admission,
-                metrics)));
+metrics);
+    owned(ApiServer.start(backend));
     BooleanSupplier mayAlert =
         () -> reports.fleet().hasClusterTimePassed() && proposals.takesAnswers();
     Alerter alerter =
@@ -218,7 +218,7 @@ public final class Coordinator implements AutoCloseable {
             }
           }
         };
-    owned(Monitor.start(state, log::recovered, fleet, admission, followTraffic, metrics));
+    owned(Monitor.start(state, log::recovered, fleet, admission, Health.missingSwitches(backend), followTraffic, metrics));
     Supplier<MemberCertificate> certificate = config.tls().following(this::ownCertificate);
     var repeating =
         PeriodicTask.start(

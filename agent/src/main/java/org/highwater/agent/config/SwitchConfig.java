@@ -1,5 +1,7 @@
 package org.highwater.agent.config;
 
+import java.util.Optional;
+import org.highwater.core.catalog.Member;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
@@ -37,6 +39,7 @@ public record SwitchConfig(
     int maxSamplingRate,
     Credentials tls,
     List<String> coordinators,
+    Optional<String> site,
     String source,
     SourceOptions options,
     List<BigInteger> revokedSerials) {
@@ -69,7 +72,7 @@ public record SwitchConfig(
    * @throws ConfigException with one line that gives the file and the position
    */
   public static List<SwitchConfig> load(Path file) {
-    Setting root = Setting.read(file).allowing("tls", "coordinators", "source", "routers");
+    Setting root = Setting.read(file).allowing("tls", "coordinators", "site", "source", "routers");
     Setting tls = root.get("tls");
     List<Setting> addresses = root.get("coordinators").items();
     if (addresses.isEmpty()) {
@@ -117,6 +120,7 @@ public record SwitchConfig(
             credentials.get("certificate").readableFile(),
             credentials.get("key").readableFile()),
         texts(root.get("coordinators")),
+        root.get("site").or(Optional.empty(), SwitchConfig::site),
         isFile ? from.readableFile().toString() : from.text(),
         options,
         root.get("tls").get("revoked").or(List.of(), SwitchConfig::serials));
@@ -137,6 +141,13 @@ public record SwitchConfig(
     } catch (IllegalArgumentException e) {
       throw blamed.wrong(e.getMessage());
     }
+  }
+
+  private static Optional<String> site(Setting name) {
+    if (!Member.isSiteName(name.text())) {
+      throw name.wrong("expected up to 64 letters, digits, dots and dashes");
+    }
+    return Optional.of(name.text());
   }
 
   private static List<BigInteger> serials(Setting list) {

@@ -65,8 +65,9 @@ final class Routes implements Iterable<Route> {
     return sites.size() > 1 ? sites : List.of();
   }
 
-  Map<String, Integer> roundTripsMs() {
-    return choice.roundTripsMs();
+  /** The switch then takes the nearest, as if none were configured. */
+  boolean lacksConfiguredSite() {
+    return !told.isEmpty() && choice.lacksConfigured(sites);
   }
 
   /** How many working aggregators a switch without a home wants to be connected to. */

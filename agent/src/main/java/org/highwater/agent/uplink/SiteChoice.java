@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * A switch's order of the sites, nearest first. A site's distance is the least round trip that TCP
@@ -30,6 +29,11 @@ final class SiteChoice {
   /** Puts that site first, however far it is. */
   void configure(Optional<String> site) {
     configured = site;
+  }
+
+  /** Whether the configuration names a site that is none of these. */
+  boolean lacksConfigured(List<String> sites) {
+    return configured.isPresent() && !sites.contains(configured.get());
   }
 
   /** Takes a measurement, and returns whether the site's distance has changed. */
@@ -64,13 +68,6 @@ final class SiteChoice {
       left.remove(order.getLast());
     }
     return List.copyOf(order);
-  }
-
-  /** By site, of those that have been reached. */
-  Map<String, Integer> roundTripsMs() {
-    Map<String, Integer> all = new TreeMap<>();
-    distances.forEach((site, distance) -> all.put(site, distance.roundTripMs()));
-    return all;
   }
 
   private int roundTripMs(String site) {

@@ -208,7 +208,7 @@ public final class Uplink implements Connection.Listener {
             && home.serving
             && (message.hasStats()
                 ? sender.enqueueStats(
-                    home, thinned(message, home.sampleDivisor), message.getStats().getBytes())
+                    home, placedAndThinned(message, home.sampleDivisor), message.getStats().getBytes())
                 : sendWithStatus(home, message)
                     || sender.enqueueControl(Messages.control(message)));
     sendFrames(clock.monotonicMs());
@@ -227,9 +227,10 @@ public final class Uplink implements Connection.Listener {
     return sent;
   }
 
-  private static byte[] thinned(Upstream message, int divisor) {
-    return Messages.control(
-        message.toBuilder().setStats(TrafficStatsCodec.thin(message.getStats(), divisor)).build());
+  private byte[] placedAndThinned(Upstream message, int divisor) {
+    Upstream.Builder draft = message.toBuilder().setStats(TrafficStatsCodec.thin(message.getStats(), divisor));
+    routes.sites().stream().findFirst().ifPresent(draft.getStatsBuilder()::setSite);
+    return Messages.control(draft.build());
   }
 
   /** Does what is due, and returns the most milliseconds until it should be called again. */
@@ -567,6 +568,9 @@ public final class Uplink implements Connection.Listener {
     }
     if (downstream.getCoordinatorsCount() > 0) {
       routes.setCoordinators(downstream, now);
+      if (routes.lacksConfiguredSite()) {
+ events.count("configured_site_unknown");
+}
       budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
     }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.OptionalInt;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -159,6 +160,10 @@ final class Peer implements Connection.Listener {
     if (wasOpen) {
       onReset.accept(this);
     }
+  }
+
+  OptionalInt leastRoundTripMs() {
+    return isOpen() ? outbound.getFirst().leastRoundTripMs() : OptionalInt.empty();
   }
 
   boolean isOpen() {

@@ -86,6 +86,7 @@ public final class PeerMesh implements Connection.Listener {
   private final MajorityTracker majority;
   private final ClusterTime time;
   private final VotersDisks disks;
+  private final RoundTrips roundTrips;
   private final InboundLink link;
   private final Statements statements = new Statements();
   private final LoadMonitor monitor;
@@ -101,6 +102,7 @@ public final class PeerMesh implements Connection.Listener {
   private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
   private long judgeAtMs = Long.MIN_VALUE;
+  private boolean hasSites;
   private long statsNumber;
   private long firstOpenEpoch;
   private volatile boolean awaitsRepairs = true;
@@ -151,6 +153,7 @@ public final class PeerMesh implements Connection.Listener {
             .register(metrics);
     time = new ClusterTime(name, clock);
     disks = new VotersDisks(name);
+    roundTrips = new RoundTrips(name);
   }
 
   /** Call it before the first catalog is set. The arguments are those of a {@link Greeting}. */
@@ -186,6 +189,7 @@ public final class PeerMesh implements Connection.Listener {
 
   public void setCatalog(Catalog next) {
     catalog = next;
+    hasSites = next.sites().size() > 1;
     judgeAtMs = Long.MIN_VALUE;
     inbound.forEach(this::closeIfUnwelcome);
     for (Peer peer : List.copyOf(peers.values())) {
@@ -281,6 +285,9 @@ public final class PeerMesh implements Connection.Listener {
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
     disks.describe(common);
+    if (hasSites) {
+ roundTrips.describe(peers.values(), now, common);
+}
     time.describe(common.setIncarnation(incarnation));
     LinkState own = statements.own().toBuilder().setSentMs(now).build();
     for (Peer peer : peers.values()) {
@@ -474,6 +481,10 @@ public final class PeerMesh implements Connection.Listener {
             .reduce(ownMs, Math::max);
   }
 
+  public RoundTrips roundTrips() {
+ return roundTrips;
+}
+
   public VotersDisks disks() {
     return disks;
   }
@@ -563,6 +574,7 @@ public final class PeerMesh implements Connection.Listener {
     }
     long now = clock.monotonicMs();
     disks.hear(peer.member.name(), heartbeat);
+    roundTrips.hear(peer.member.name(), heartbeat);
     time.hear(peer.member.name(), heartbeat);
     if (peer.onHeartbeat(heartbeat, incarnation, now)) {
       peer.replication.sendAllAgain(store, firstOpenEpoch);

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import java.util.OptionalInt;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -302,6 +303,16 @@ final class FleetRegistry implements Fleet {
   @Override
   public Optional<NodeVersion> versionOfCoordinator(String name) {
     return versionOf(mesh.softwareOf(name));
+  }
+
+  @Override
+  public String siteOfSwitch(int id) {
+    return (isUnheard(id) ? restored : recentStats).of(id).newest().getSite();
+  }
+
+  @Override
+  public OptionalInt roundTripMs(String from, String to) {
+    return mesh.roundTrips().between(from, to);
   }
 
   private static Optional<NodeVersion> versionOf(Software software) {

@@ -1,5 +1,6 @@
 package org.highwater.cli.fleet;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -58,6 +59,20 @@ public final class StatusCommand extends RemoteCommand {
             Column.yesOrNo("REACHABLE", "reachable"),
             Column.number("SWITCHES", "home_to_switches"),
             Column.number("CLOCK MS", "clock_offset_ms")));
+    if (status.path("sites").size() > 1) {
+      output.say("");
+      output.aligned(
+          siteRows(status.path("sites")),
+          List.of(
+              Column.text("SITE", "name"),
+              Column.text("COORDINATORS", "coordinators"),
+              Column.number("SWITCHES", "switches"),
+              Column.number("CONNECTED", "connected"),
+              Column.number("HOMED ELSEWHERE", "homed_elsewhere"),
+              Column.number("MISSING", "missing"),
+              Column.text("ROUND TRIPS", "round_trips_ms")),
+          "");
+    }
     output.say("");
     output.aligned(
         status.at("/capacity/budgets"),
@@ -80,6 +95,32 @@ public final class StatusCommand extends RemoteCommand {
               + delayed);
     }
     return concerns.isEmpty() ? 0 : ExitCodes.ATTENTION;
+  }
+
+  private static ArrayNode siteRows(JsonNode sites) {
+    ArrayNode rows = sites.deepCopy();
+    for (JsonNode site : rows) {
+      String names =
+          site.path("coordinators").valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+      String trips =
+          site.path("round_trips_ms")
+              .propertyStream()
+              .map(to -> to.getValue() + " ms to " + to.getKey())
+              .collect(Collectors.joining(", "));
+      ((ObjectNode) site).put("coordinators", names).put("round_trips_ms", trips);
+    }
+    return rows;
+  }
+
+  /** Such as " (1333 in fra, 2 in nyc)". Empty unless there are several sites. */
+  private static String missingBySite(JsonNode sites) {
+    List<String> parts =
+        sites
+            .valueStream()
+            .filter(site -> site.path("missing").asInt() > 0)
+            .map(site -> site.path("missing") + " in " + site.path("name").asText())
+            .toList();
+    return sites.size() > 1 && !parts.isEmpty() ? " (" + String.join(", ", parts) + ")" : "";
   }
 
   static List<String> concerns(JsonNode status) {
@@ -180,6 +221,7 @@ public final class StatusCommand extends RemoteCommand {
           Figures.count(absent.size(), "switch does", "switches do")
               + " not contribute to the answers"
               + (lacking.isEmpty() ? "" : " of " + String.join(", ", lacking))
+              + missingBySite(status.path("sites"))
               + ": see 'highwater devices --problems'");
     }
     DeviceSet slow =

@@ -1,5 +1,9 @@
 package org.highwater.coordinator.monitor;
 
+import org.highwater.core.catalog.Site;
+import org.highwater.core.answer.DeviceSet;
+import java.util.function.Supplier;
+import java.util.List;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,11 +42,13 @@ public final class Monitor implements AutoCloseable {
       BooleanSupplier recovered,
       Fleet fleet,
       Admission admission,
+      Supplier<DeviceSet> missing,
       Runnable afterAnswers,
       MeterRegistry metrics) {
     AnswerMeters answers = new AnswerMeters(state, admission::hear, metrics);
     state.onPublished(() -> answers.published(fleet.clusterTimeMs(), recovered.getAsBoolean()));
     FleetMeters devices = new FleetMeters(metrics);
+    SiteMeters sites = new SiteMeters(metrics);
     BudgetMeters budgets = new BudgetMeters(metrics);
     DoubleConsumer outside =
         Gauges.settable(
@@ -62,7 +68,13 @@ public final class Monitor implements AutoCloseable {
     Runnable sample =
         () -> {
           answers.sample();
-          devices.sample(fleet.devices(), fleet.peers());
+          List<Fleet.Device> switches = fleet.devices();
+          devices.sample(switches, fleet.peers());
+          if (state.catalog().sites().size() > 1) {
+            sites.sample(Site.allOf(state.catalog(), fleet, switches), missing.get());
+          } else {
+            sites.sample(List.of(), DeviceSet.EMPTY);
+          }
           budgets.sample(admission.capacity(state.catalog()));
           outside.accept(
               (double)

@@ -1,5 +1,6 @@
 package org.highwater.core.catalog;
 
+import java.util.OptionalInt;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,16 @@ public interface Fleet {
   /** What the switch ran when it was last heard. */
   default Optional<NodeVersion> versionOfSwitch(int id) {
     return Optional.empty();
+  }
+
+  /** The nearest site that the switch last named. Empty if it has named none. */
+  default String siteOfSwitch(int id) {
+    return "";
+  }
+
+  /** As the first coordinator last measured it, if the cluster has several sites. */
+  default OptionalInt roundTripMs(String from, String to) {
+    return OptionalInt.empty();
   }
 
   /** What the coordinator ran when it last connected. */

@@ -73,6 +73,13 @@ final class FleetCommand {
         description = "The longest round trip between two machines. Default: ${DEFAULT-VALUE}.")
     int roundTripMs = TimeBudget.DEFAULT.roundTripMs();
 
+    @Option(
+        names = "--sites",
+        split = ",",
+        paramLabel = "N|NAME",
+        description = "How many sites to deal the coordinators over in turn, or the site of each coordinator in their order. Switches find their nearest.")
+    List<String> sites = new ArrayList<>();
+
     @Mixin GeneratedTrafficOptions traffic;
     @Mixin CoordinatorOptions options;
 
@@ -83,6 +90,7 @@ final class FleetCommand {
           directory.path,
           Stream.of(voters, nonVoters, aggregators).flatMap(List::stream).toList(),
           Roles.of(voters.size(), nonVoters.size(), aggregators.size()),
+ sites,
           workload,
           options.headroom,
           options.retentionSeconds,

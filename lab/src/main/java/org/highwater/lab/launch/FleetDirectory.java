@@ -1,5 +1,8 @@
 package org.highwater.lab.launch;
 
+import org.highwater.lab.sites.Sites;
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,18 +35,22 @@ public final class FleetDirectory {
 
   /**
    * @param addresses {@code host:port} each; a coordinator takes that port and the next three
+   * @param sites none, their number, or the name of each coordinator's
    */
   public static FleetDirectory prepare(
       Path path,
       List<String> addresses,
       Roles roles,
+      List<String> sites,
       Workload workload,
       double headroom,
       int retentionSeconds,
       int roundTripMs)
       throws IOException {
     List<Member> members = new ArrayList<>();
-    addresses.forEach(address -> members.add(member(members.size(), address, roles)));
+    for (String site : siteOfEach(addresses.size(), sites)) {
+      members.add(member(members.size(), addresses.get(members.size()), roles).inSite(site));
+    }
     List<Integer> ids = new SwitchTraffic.Generated(workload).switchIds();
     ClusterLayout blueprint =
         new ClusterLayout(
@@ -84,6 +91,21 @@ public final class FleetDirectory {
 
   Path tls() {
     return directory.tls();
+  }
+
+  private static List<String> siteOfEach(int coordinators, List<String> sites) {
+    if (sites.isEmpty()) {
+      return Collections.nCopies(coordinators, Member.DEFAULT_SITE);
+    }
+    if (sites.size() == 1 && sites.getFirst().matches("[1-9][0-9]?")) {
+      int count = Integer.parseInt(sites.getFirst());
+      return IntStream.range(0, coordinators).mapToObj(i -> Sites.name(i % count)).toList();
+    }
+    if (sites.size() != coordinators || !sites.stream().allMatch(Member::isSiteName)) {
+      throw new IllegalArgumentException(
+          "--sites takes a number, or a name of letters, digits, dots and dashes for each of the %d coordinators".formatted(coordinators));
+    }
+    return sites;
   }
 
   private static Member member(int index, String address, Roles roles) {

@@ -48,8 +48,9 @@ public record LabProcess(
 
   /** A coordinator of a fleet, which only its own machine can start. */
   static LabProcess elsewhere(Member member) {
+    String site = member.site().equals(Member.DEFAULT_SITE) ? null : member.site();
     return new LabProcess(
-        member.name(), COORDINATOR, 0, member.api(), null, null, null, null, null, List.of());
+        member.name(), COORDINATOR, 0, member.api(), null, null, null, site, null, List.of());
   }
 
   /** All the switches of a fleet, however its machines divide them. */

@@ -1,5 +1,6 @@
 package org.highwater.lab.switches;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -83,7 +84,7 @@ public final class LabSwitch {
       Credentials credentials = credentials(options, id);
       Path revoked = tls.resolve("switch-" + id + ".revoked");
       switches.add(
-          new SwitchSettings(id, coordinators, credentials, sources.open(id), List.of(), revoked));
+          new SwitchSettings(id, coordinators, Optional.empty(), credentials, sources.open(id), List.of(), revoked));
     }
     return switches;
   }

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.endpoint;
 
+import org.highwater.core.catalog.Member;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.HashMap;
@@ -159,6 +160,10 @@ final class Devices {
     json.writeBooleanField("connected", device.connected());
     json.writeBooleanField("slow", slow);
     json.writeStringField("home", device.home());
+    String site = backend.fleet().siteOfSwitch(device.id());
+    if (Member.isSiteName(site)) {
+      json.writeStringField("site", site);
+    }
     json.writeStringField(
         "version",
         backend.fleet().versionOfSwitch(device.id()).map(NodeVersion::version).orElse(null));

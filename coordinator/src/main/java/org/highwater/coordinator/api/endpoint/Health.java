@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.endpoint;
 
+import java.util.function.Supplier;
+import org.highwater.core.catalog.Site;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Gauge;
@@ -72,6 +74,12 @@ public final class Health {
         .register(backend.metrics());
   }
 
+  /** The switches that any standing query's answer lacks after its revisions. It reads the disk. */
+  public static Supplier<DeviceSet> missingSwitches(Backend backend) {
+    CurrentAnswers current = new CurrentAnswers(backend);
+    return () -> backend.isReady() ? current.missing() : DeviceSet.EMPTY;
+  }
+
   Reply ready(Call call) {
     if (!backend.isReady()) {
       return backend.notReady();
@@ -130,6 +138,7 @@ public final class Health {
       addAnswers(json.putObject("answers"), ids(devices, Fleet.Device::waitsForExports));
     }
     addCoordinators(json.putArray("coordinators"), catalog);
+    addSites(json.putArray("sites"), Site.allOf(catalog, backend.fleet(), devices));
     return Reply.json(
         json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
   }
@@ -226,6 +235,19 @@ public final class Health {
               .put("disk_room", reached.map(one -> Tokens.label(one.diskRoom())).orElse(null))
               .put("clock_offset_ms", peer.map(Fleet.Peer::clockOffsetMs).orElse(null))
               .put("home_to_switches", peer.map(Fleet.Peer::switches).orElse(0)));
+    }
+  }
+
+  private void addSites(ArrayNode list, List<Site> sites) {
+    for (Site site : sites) {
+      ObjectNode json = list.addObject().put("name", site.name());
+      site.coordinators().forEach(json.putArray("coordinators")::add);
+      json.put("switch_ids", site.switches().toString())
+          .put("switches", site.switches().size())
+          .put("connected", site.connected().size())
+          .put("homed_elsewhere", site.homedElsewhere().size())
+          .put("missing", backend.isReady() ? Integer.valueOf(current.missing().intersect(site.switches()).size()) : null);
+      site.roundTripsMs().forEach(json.putObject("round_trips_ms")::put);
     }
   }
 

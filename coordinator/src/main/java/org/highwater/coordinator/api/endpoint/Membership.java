@@ -181,6 +181,7 @@ final class Membership {
   static ObjectNode view(Member member) {
     return Json.object()
         .put("name", member.name())
+        .put("site", member.site())
         .put("log", member.logAddress())
         .put("peer", member.peerAddress())
         .put("switches", member.switchAddress())
