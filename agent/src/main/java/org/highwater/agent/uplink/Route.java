@@ -32,6 +32,9 @@ final class Route {
   /** Whether it is the switch's usual home or one of its standbys. */
   boolean isHolder;
 
+  /** Whether the switch stays connected to it: a holder, or the first of a near site. */
+  boolean isKept;
+
   /** The name in the certificate that last answered at the address; empty if none has. */
   @Nullable Identity peer;
 

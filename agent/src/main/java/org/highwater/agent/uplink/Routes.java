@@ -1,5 +1,7 @@
 package org.highwater.agent.uplink;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -21,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Routes implements Iterable<Route> {
   /** Even where none may fail, a second connection tells the switch that its home has gone. */
   private static final int LEAST_HOLDERS = 2;
+
+  /**
+   * A cut between two sites can leave a switch neither its home nor its standbys. A handshake with
+   * a third site would then take three round trips of the time before the cutoff.
+   */
+  private static final int CONNECTED_SITES = 3;
 
   private final int id;
   private final SiteChoice choice = new SiteChoice();
@@ -124,9 +132,11 @@ final class Routes implements Iterable<Route> {
         order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
     known.values().forEach(Route::disconnect);
     List<String> holders = placement.holders(id, sites);
+    Set<String> toReach = new HashSet<>(sites().stream().limit(CONNECTED_SITES).toList());
     for (Route route : routes) {
       route.site = told.getOrDefault(route.address, "");
       route.isHolder = holders.contains(route.address) || routes.indexOf(route) < LEAST_HOLDERS;
+      route.isKept = toReach.remove(route.site) || route.isHolder;
     }
   }
 

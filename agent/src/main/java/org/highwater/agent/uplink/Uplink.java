@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.wire.message.StatsMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -161,8 +162,14 @@ public final class Uplink implements Connection.Listener {
 
   public void enqueue(long epoch, byte[] frame, boolean sealed) {
     sender.enqueue(epoch, frame, sealed);
-    sealedMs = sealed ? clock.monotonicMs() : sealedMs;
+    if (sealed) {
+      noteSeal();
+    }
     sendFrames(clock.monotonicMs());
+  }
+
+  void noteSeal() {
+    sealedMs = clock.monotonicMs();
   }
 
   /** Bytes that could still be on time and are waiting for the pacer. */
@@ -228,9 +235,9 @@ public final class Uplink implements Connection.Listener {
   }
 
   private byte[] placedAndThinned(Upstream message, int divisor) {
-    Upstream.Builder draft = message.toBuilder().setStats(TrafficStatsCodec.thin(message.getStats(), divisor));
-    routes.sites().stream().findFirst().ifPresent(draft.getStatsBuilder()::setSite);
-    return Messages.control(draft.build());
+    StatsMessage.Builder stats = TrafficStatsCodec.thin(message.getStats(), divisor).toBuilder();
+    routes.sites().stream().findFirst().ifPresent(stats::setSite);
+    return Messages.control(message.toBuilder().setStats(stats).build());
   }
 
   /** Does what is due, and returns the most milliseconds until it should be called again. */
@@ -303,7 +310,7 @@ public final class Uplink implements Connection.Listener {
     boolean behind = sender.timelyBytes() > Budgets.UPLINK_BYTES_PER_SECOND;
     for (Route route : routes) {
       boolean homeless = seeking || (home != null && home.storing);
-      if (route.isHolder
+      if (route.isKept
           || route == home
           || (homeless && working < routes.holders())
           || isNearerThanHome(route)

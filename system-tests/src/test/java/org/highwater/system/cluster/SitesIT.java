@@ -1,5 +1,11 @@
 package org.highwater.system.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.InputStream;
+import org.highwater.core.time.Epochs;
+import org.highwater.client.Request;
+import org.highwater.client.HighwaterClient;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -50,6 +56,7 @@ class SitesIT {
       assertThat(quickestHandshakeMs(apis.get(0))).isBetween(60.0, 85.0);
       assertThat(quickestHandshakeMs(apis.get(1))).isBetween(110.0, 135.0);
       assertThat(quickestHandshakeMs(apis.get(2))).isLessThan(25);
+      assertThatSwitchesAndClientsStayInTheirSites(cluster);
     }
     assertThat(Cluster.down(directory)).as("processes left").isZero();
   }
@@ -77,6 +84,39 @@ class SitesIT {
     Verdict verdict = Checker.check(chaos.run(_ -> {}), Integer.MAX_VALUE);
 
     assertThat(verdict.passed()).as(verdict.report()).isTrue();
+  }
+
+  private static void assertThatSwitchesAndClientsStayInTheirSites(Cluster cluster) throws Exception {
+    try (HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
+      JsonNode status = client.call(Request.get("/v1/status"));
+      for (int tries = 0; tries < 60 && !isSettled(status); tries++) {
+        Thread.sleep(500);
+        status = client.call(Request.get("/v1/status"));
+      }
+      assertThat(status.path("name").asText()).isEqualTo("coordinator-2");
+      assertThat(status.path("sites").findValuesAsText("switch_ids")).containsExactly("0,3", "1", "2");
+      assertThat(status.at("/sites/0/round_trips_ms/site-1").asInt()).isBetween(10, 35);
+      assertThat(status.at("/sites/1/round_trips_ms/site-2").asInt()).isBetween(110, 135);
+      JsonNode devices = client.call(Request.get("/v1/devices")).path("devices");
+      assertThat(devices.findValuesAsText("site")).containsExactly("site-0", "site-1", "site-2", "site-0");
+      assertThat(devices.findValuesAsText("home"))
+          .containsExactly("coordinator-0", "coordinator-1", "coordinator-2", "coordinator-0");
+      Thread.sleep(Epochs.LENGTH_MS + 1_000);
+      try (InputStream metrics = cluster.apis().getLast().resolve("/metrics").toURL().openStream()) {
+        assertThat(new String(metrics.readAllBytes(), UTF_8))
+            .contains(
+                "highwater_site_switches{site=\"site-0\"} 2.0",
+                "highwater_site_switches_missing{site=\"site-1\"} 0.0",
+                "highwater_site_round_trip_seconds{site=\"site-1\",to=\"site-2\"} 0.1");
+      }
+    }
+  }
+
+  private static boolean isSettled(JsonNode status) {
+    JsonNode sites = status.path("sites");
+    return sites.findValuesAsText("connected").equals(List.of("2", "1", "1"))
+        && sites.findValuesAsText("homed_elsewhere").equals(List.of("0", "0", "0"))
+        && sites.findValues("round_trips_ms").stream().allMatch(trips -> trips.size() == 2);
   }
 
   private static double quickestHandshakeMs(URI api) throws IOException {

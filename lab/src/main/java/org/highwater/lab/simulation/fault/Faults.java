@@ -32,12 +32,30 @@ public final class Faults {
           startMs,
           () -> {
             Fault fault = new Injection(cluster, own, kind, lastingMs).cause();
+            List.copyOf(caused).forEach(earlier -> noteIsolatedSite(earlier, fault, cluster));
             caused.add(fault);
             cluster.timeline.tell(fault::toString);
           });
       turnsMs.addAll(List.of(startMs, startMs + lastingMs));
       endMs = Math.max(endMs, startMs + lastingMs);
       atMs = overlapping ? atMs + random.nextInt(5_000) : endMs + 3 * Epochs.LENGTH_MS;
+    }
+  }
+
+  /**
+   * A site that is cut from each of the other two is cut off as by {@link FaultKind#CUT_SITE}, for
+   * as long as both cuts last: its switches reach no coordinator outside it.
+   */
+  private void noteIsolatedSite(Fault earlier, Fault later, SimulatedCluster cluster) {
+    List<Host> inBoth = earlier.impaired().stream().filter(later.impaired()::contains).toList();
+    if (earlier.kind() == FaultKind.CUT_SITES_ONE_WAY
+        && later.kind() == FaultKind.CUT_SITES_ONE_WAY
+        && earlier.endMs() > later.startMs()
+        && !inBoth.isEmpty()
+        && inBoth.size() < later.impaired().size()) {
+      long bothUntilMs = Math.min(earlier.endMs(), later.endMs());
+      List<Host> site = cluster.siteOf(inBoth.getFirst());
+      caused.add(new Fault(FaultKind.CUT_SITE, later.startMs(), bothUntilMs, 0, site));
     }
   }
 
