@@ -1,6 +1,8 @@
 # The same file on every coordinator, but for "name" and its own certificate.
 # docs/reference/configuration.md describes every key. Paths are relative to this file.
 name: hw1
+# Where it runs, if the coordinators are far apart: see docs/how-to/sites.md.
+# site: fra
 data_dir: /var/lib/highwater
 tls: {authority: ca.pem, certificate: hw1.pem, key: hw1.key}
 listen: 0.0.0.0

@@ -3,10 +3,10 @@ import { idsIn, whole } from '../format.js';
 import { html } from '../view.js';
 import { Card, Table } from './basics.js';
 
-/** Such as " (1,333 in fra, 2 in nyc)". Empty unless there are several sites. */
-export function bySite(ids, sites = []) {
-  if (sites.length < 2 || !ids.length) return '';
-  const wanted = new Set(ids);
+/** Counts a list of switches, as in " (1,333 in fra, 2 in nyc)". It is empty unless there are several sites. */
+export function bySite(list, sites = []) {
+  if (sites.length < 2 || !list) return '';
+  const wanted = new Set(idsIn(list));
   const counts = sites.map((site) => [site.name, idsIn(site.switch_ids).filter((id) => wanted.has(id)).length]).filter(([, count]) => count);
   return counts.length ? ` (${counts.map(([name, count]) => `${whole(count)} in ${name}`).join(', ')})` : '';
 }

@@ -1,6 +1,5 @@
 package org.highwater.agent;
 
-import java.util.Optional;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -11,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -220,7 +220,11 @@ public final class SwitchHost implements AutoCloseable {
 
   /** Changes whom a switch connects to, and as whom, at the cost of no epoch. */
   public void reconnect(
-      int id, List<String> coordinators, Optional<String> site, Credentials credentials, List<BigInteger> revokedSerials)
+      int id,
+      List<String> coordinators,
+      Optional<String> site,
+      Credentials credentials,
+      List<BigInteger> revokedSerials)
       throws IOException {
     Hosted hosted = running.get(id);
     if (hosted != null) {

@@ -1,9 +1,9 @@
 package org.highwater.agent;
 
-import java.util.Optional;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.tls.Credentials;
 

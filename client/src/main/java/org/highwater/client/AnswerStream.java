@@ -1,18 +1,18 @@
 package org.highwater.client;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Optional;
-import java.util.List;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class AnswerStream implements AutoCloseable {
       @Nullable SSLContext tls,
       ClusterPin cluster,
       CoordinatorOrder order,
- Supplier<List<URI>> firstOrder,
+      Supplier<List<URI>> firstOrder,
       StreamStart start,
       AnswerListener listener) {
     this.settings = settings;

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to reach a cluster.
  *
- * @param coordinators their API addresses. Those of the nearest site are tried first, and equals in this order
+ * @param coordinators their API addresses. Those of the nearest site are tried first, and equals in
+ *     this order
  * @param authority a PEM file of the authorities to trust for HTTPS; null for the JDK's own
  * @param attemptTimeout how long one coordinator gets to reply at first; doubles with each round
  * @param totalTimeout how long a request is retried in all

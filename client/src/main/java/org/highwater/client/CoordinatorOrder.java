@@ -1,10 +1,10 @@
 package org.highwater.client;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.net.URI;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,7 +48,10 @@ final class CoordinatorOrder {
    * @param isReady may block
    */
   CoordinatorOrder(
-      List<URI> given, UnaryOperator<List<URI>> measure, Predicate<URI> isReady, Duration reviewEvery) {
+      List<URI> given,
+      UnaryOperator<List<URI>> measure,
+      Predicate<URI> isReady,
+      Duration reviewEvery) {
     this.given = given;
     this.measure = measure;
     this.isReady = isReady;
@@ -104,8 +107,7 @@ final class CoordinatorOrder {
 
   private void review(URI inUse) {
     List<URI> nearest = measure.apply(given);
-    wayBack =
-        nearest.contains(inUse) ? wayBack : nearest.stream().filter(isReady).findFirst();
+    wayBack = nearest.contains(inUse) ? wayBack : nearest.stream().filter(isReady).findFirst();
     near = nearest;
   }
 

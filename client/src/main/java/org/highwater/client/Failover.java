@@ -51,7 +51,10 @@ final class Failover {
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
     order =
         new CoordinatorOrder(
-            settings.coordinators(), Nearness::nearest, this::isReady, CoordinatorOrder.REVIEW_EVERY);
+            settings.coordinators(),
+            Nearness::nearest,
+            this::isReady,
+            CoordinatorOrder.REVIEW_EVERY);
   }
 
   CoordinatorOrder order() {

@@ -1,6 +1,5 @@
 package org.highwater.client;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.highwater.core.answer.Answer;
@@ -281,8 +281,10 @@ public final class HighwaterClient implements AutoCloseable {
     return follow(() -> failover.order().spread(firstCoordinator), start, listener);
   }
 
-  private AnswerStream follow(Supplier<List<URI>> firstOrder, StreamStart start, AnswerListener listener) {
-    AnswerStream stream = new AnswerStream(settings, tls, cluster, failover.order(), firstOrder, start, listener);
+  private AnswerStream follow(
+      Supplier<List<URI>> firstOrder, StreamStart start, AnswerListener listener) {
+    AnswerStream stream =
+        new AnswerStream(settings, tls, cluster, failover.order(), firstOrder, start, listener);
     streams.add(stream);
     stream.ended().whenComplete((done, failure) -> streams.remove(stream));
     return stream.start();

@@ -92,7 +92,7 @@ function Fleet({ devices, status, queries, recent, params }) {
     <div class="figures">
       <${Figure} label="Connected" value="${whole(fleet.connected)} of ${whole(devices.length)}" tone=${away ? 'bad' : ''}>${away ? `${whole(away)} disconnected` : 'every switch'}<//>
       <${Figure} label="Missing from answers" value=${answeredEpoch ? whole(missing.size) : '–'} tone=${missing.size ? 'warn' : ''}>
-        ${answeredEpoch ? `at ${epochTime(answeredEpoch)}${bySite([...missing], status.sites)}` : 'no answers yet'}
+        ${answeredEpoch ? `at ${epochTime(answeredEpoch)}${bySite([...missing].join(), status.sites)}` : 'no answers yet'}
       <//>
       <${Figure} label="Traffic" value=${bitRate(fleet.traffic)}>their reports take ${bitRate(fleet.reports)}<//>
       <${Figure} label="Most counters needed" value=${whole(fleet.counters)}>${percent(fleet.counters / COUNTERS)} of a switch's ${whole(COUNTERS)}<//>

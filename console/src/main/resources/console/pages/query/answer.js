@@ -2,6 +2,7 @@
 import { countIds, counted, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, spannedSeconds, unitsOf, whole } from '../../format.js';
 import { Card, Choice, Figure, Notice } from '../../parts/basics.js';
 import { partOfEnvelope } from '../../parts/condition.js';
+import { bySite } from '../../parts/sites.js';
 import { SwitchMap } from '../../parts/switch-map.js';
 import { go } from '../../route.js';
 import { html, useMemo } from '../../view.js';
@@ -12,7 +13,7 @@ const idsWithGaps = (gaps = {}) => [...new Set(Object.values(gaps).flatMap(idsIn
  * @param latest the epoch's latest revision, which `answer` may be older than
  * @param trailing whether newer answers are passed over until their revisions come
  */
-export function Warnings({ answer, latest, query, trailing, onRevision }) {
+export function Warnings({ answer, latest, query, trailing, sites, onRevision }) {
   const revisions = Array.from({ length: latest.revision + 1 }, (_, i) => [i, i ? `Revision ${i}` : 'First answer']);
   const seconds = spannedSeconds(answer);
   const bound = isUnbounded(answer.epsilon) ? 'It has no bound' : `It is true only within ${percent(answer.epsilon)}`;
@@ -22,7 +23,7 @@ export function Warnings({ answer, latest, query, trailing, onRevision }) {
       <${Notice} tone="bad" title="Degraded">${bound}, where ${exactPercent(query.epsilon)} was asked: ${answer.reason}<//>
     `}
     ${answer.status !== 'no_data' && answer.missingCount > 0 && html`
-      <${Notice} tone="warn" title="${counted(answer.missingCount, 'switch', 'switches')} missing">
+      <${Notice} tone="warn" title="${counted(answer.missingCount, 'switch', 'switches')} missing${bySite(answer.missing, sites)}">
         Traffic that entered at ${someIds(answer.missing)} is not counted, so values may be too low and keys absent.
       <//>
     `}

@@ -65,7 +65,7 @@ function useVersions(saved, answers) {
   );
 }
 
-function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params }) {
+function Answers({ saved, me, queries, recent, oldestKept, sites, catchingUp, params }) {
   const { id } = saved;
   const span = SPANS.find(([epochs]) => epochs === wholeIn(params.span))?.[0] ?? SPANS[0][0];
   const due = Math.min(dueEpoch(), saved.last_epoch ?? Infinity);
@@ -154,7 +154,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
       <//><//>
     `}
     ${shown && version && html`
-      <${Warnings} answer=${shown} latest=${latest} query=${version.query} trailing=${trailing} onRevision=${chooseRevision} />
+      <${Warnings} answer=${shown} latest=${latest} query=${version.query} trailing=${trailing} sites=${sites} onRevision=${chooseRevision} />
       ${version.version === saved.version
         ? html`<${EnvelopeWarning} saved=${saved} answer=${shown} />`
         : html`<${Notice} tone="info" title="This answers version ${version.version}"><${QueryText} text=${version.text} /><//>`}
@@ -184,6 +184,6 @@ export function QueryPage({ id, me, status, queries, recent, catchingUp, params 
     <${Heading} saved=${saved} me=${me} />
     ${saved.state === 'standing' && html`<${LowEnvelope} envelope=${saved.envelope} />`}
     ${saved.state === 'standing' && JSON.stringify(saved.query.filter ?? {}).includes('@') && html`<${LabelWarnings} key=${saved.version} id=${id} />`}
-    <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} catchingUp=${catchingUp} params=${params} />
+    <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} sites=${status.sites} catchingUp=${catchingUp} params=${params} />
   `;
 }

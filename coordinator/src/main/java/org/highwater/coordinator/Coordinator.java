@@ -1,6 +1,5 @@
 package org.highwater.coordinator;
 
-import org.highwater.coordinator.api.endpoint.Health;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.FunctionCounter;
@@ -37,6 +36,7 @@ import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.AnswersFirst;
 import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.endpoint.Health;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.incident.IncidentRecorder;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
@@ -176,16 +176,17 @@ public final class Coordinator implements AutoCloseable {
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
-    Backend backend = new Backend(
-                config,
-                state,
-                log,
-                submitter,
-                confirmer,
-                fleet,
-                reports.switchCertificates(),
-                admission,
-metrics);
+    Backend backend =
+        new Backend(
+            config,
+            state,
+            log,
+            submitter,
+            confirmer,
+            fleet,
+            reports.switchCertificates(),
+            admission,
+            metrics);
     owned(ApiServer.start(backend));
     BooleanSupplier mayAlert =
         () -> reports.fleet().hasClusterTimePassed() && proposals.takesAnswers();
@@ -218,7 +219,15 @@ metrics);
             }
           }
         };
-    owned(Monitor.start(state, log::recovered, fleet, admission, Health.missingSwitches(backend), followTraffic, metrics));
+    owned(
+        Monitor.start(
+            state,
+            log::recovered,
+            fleet,
+            admission,
+            Health.missingSwitches(backend),
+            followTraffic,
+            metrics));
     Supplier<MemberCertificate> certificate = config.tls().following(this::ownCertificate);
     var repeating =
         PeriodicTask.start(

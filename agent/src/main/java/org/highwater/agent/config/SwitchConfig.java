@@ -1,7 +1,5 @@
 package org.highwater.agent.config;
 
-import java.util.Optional;
-import org.highwater.core.catalog.Member;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
@@ -13,9 +11,11 @@ import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.highwater.core.catalog.Member;
 import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.Sources;
 import org.highwater.traffic.decode.StatedFact;

@@ -110,7 +110,8 @@ final class ConfiguredSwitches {
     }
     for (SwitchConfig each : kept) {
       if (!each.equals(applied.get(each.id()))) {
-        host.reconnect(each.id(), each.coordinators(), each.site(), each.tls(), each.revokedSerials());
+        host.reconnect(
+            each.id(), each.coordinators(), each.site(), each.tls(), each.revokedSerials());
         applied.put(each.id(), each);
       }
     }
@@ -169,7 +170,7 @@ final class ConfiguredSwitches {
       return new SwitchSettings(
           config.id(),
           config.coordinators(),
- config.site(),
+          config.site(),
           config.tls(),
           sources.open(
               config.source(),

@@ -1,16 +1,16 @@
 package org.highwater.agent.uplink;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.time.Epochs;

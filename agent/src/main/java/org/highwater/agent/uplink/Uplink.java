@@ -1,6 +1,5 @@
 package org.highwater.agent.uplink;
 
-import org.highwater.wire.message.StatsMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -17,6 +16,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeardIncarnation;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
@@ -215,7 +215,9 @@ public final class Uplink implements Connection.Listener {
             && home.serving
             && (message.hasStats()
                 ? sender.enqueueStats(
-                    home, placedAndThinned(message, home.sampleDivisor), message.getStats().getBytes())
+                    home,
+                    placedAndThinned(message, home.sampleDivisor),
+                    message.getStats().getBytes())
                 : sendWithStatus(home, message)
                     || sender.enqueueControl(Messages.control(message)));
     sendFrames(clock.monotonicMs());
@@ -576,8 +578,8 @@ public final class Uplink implements Connection.Listener {
     if (downstream.getCoordinatorsCount() > 0) {
       routes.setCoordinators(downstream, now);
       if (routes.lacksConfiguredSite()) {
- events.count("configured_site_unknown");
-}
+        events.count("configured_site_unknown");
+      }
       budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
     }

@@ -1,11 +1,11 @@
 package org.highwater.aggregation.cluster;
 
-import java.util.OptionalInt;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;

@@ -286,8 +286,8 @@ public final class PeerMesh implements Connection.Listener {
     long now = clock.monotonicMs();
     disks.describe(common);
     if (hasSites) {
- roundTrips.describe(peers.values(), now, common);
-}
+      roundTrips.describe(peers.values(), now, common);
+    }
     time.describe(common.setIncarnation(incarnation));
     LinkState own = statements.own().toBuilder().setSentMs(now).build();
     for (Peer peer : peers.values()) {
@@ -482,8 +482,8 @@ public final class PeerMesh implements Connection.Listener {
   }
 
   public RoundTrips roundTrips() {
- return roundTrips;
-}
+    return roundTrips;
+  }
 
   public VotersDisks disks() {
     return disks;

@@ -1,7 +1,7 @@
 package org.highwater.cli.fleet;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +101,10 @@ public final class StatusCommand extends RemoteCommand {
     ArrayNode rows = sites.deepCopy();
     for (JsonNode site : rows) {
       String names =
-          site.path("coordinators").valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+          site.path("coordinators")
+              .valueStream()
+              .map(JsonNode::asText)
+              .collect(Collectors.joining(", "));
       String trips =
           site.path("round_trips_ms")
               .propertyStream()

@@ -1,16 +1,16 @@
 package org.highwater.coordinator.monitor;
 
-import org.highwater.core.catalog.Site;
-import org.highwater.core.answer.DeviceSet;
-import java.util.function.Supplier;
-import java.util.List;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
+import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Site;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.wire.process.PeriodicTask;

@@ -22,7 +22,10 @@ final class SiteMeters {
     homedElsewhere =
         gauge("switches.homed.elsewhere", "Those of them whose home is in another site", metrics);
     missing =
-        gauge("switches.missing", "Those of them that a standing query's answer lacks after its revisions", metrics);
+        gauge(
+            "switches.missing",
+            "Those of them that a standing query's answer lacks after its revisions",
+            metrics);
     roundTrips = gauge("round.trip.seconds", "Between the coordinators of two sites", metrics);
   }
 
@@ -36,7 +39,11 @@ final class SiteMeters {
             .<MultiGauge.Row<?>>flatMap(
                 site ->
                     site.roundTripsMs().entrySet().stream()
-                        .map(to -> MultiGauge.Row.of(Tags.of("site", site.name(), "to", to.getKey()), to.getValue() / 1e3)))
+                        .map(
+                            to ->
+                                MultiGauge.Row.of(
+                                    Tags.of("site", site.name(), "to", to.getKey()),
+                                    to.getValue() / 1e3)))
             .toList(),
         true);
   }
@@ -44,7 +51,8 @@ final class SiteMeters {
   private static void set(MultiGauge gauge, List<Site> sites, ToIntFunction<Site> figure) {
     gauge.register(
         sites.stream()
-            .<MultiGauge.Row<?>>map(site -> MultiGauge.Row.of(Tags.of("site", site.name()), figure.applyAsInt(site)))
+            .<MultiGauge.Row<?>>map(
+                site -> MultiGauge.Row.of(Tags.of("site", site.name()), figure.applyAsInt(site)))
             .toList(),
         true);
   }

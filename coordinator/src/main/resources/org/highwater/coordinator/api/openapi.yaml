@@ -1567,6 +1567,7 @@ components:
         connected: {type: boolean}
         slow: {type: boolean, description: It sealed each of the last two epochs over 500 ms late.}
         home: {type: [string, "null"], description: The coordinator that it reports to.}
+        site: {type: string, description: "Its nearest site, as it last said. Only where aggregators are in several."}
         problem: {type: string, description: "Why it is not in the current answers, is only in revisions, or is slow."}
         implausible: {type: string, description: Why admission or tuning does not believe what it says of its traffic.}
         version: {type: [string, "null"], description: The build that it last ran.}
@@ -1602,6 +1603,7 @@ components:
       required: [name, log, peer, switches, api, voter, aggregator]
       properties:
         name: {type: string}
+        site: {type: string, description: "As its own configuration last said, or \"default\"."}
         log: {type: string}
         peer: {type: string}
         switches: {type: string}
@@ -1615,6 +1617,18 @@ components:
         clock_offset_ms: {type: [integer, "null"]}
         home_to_switches: {type: integer}
         version: {type: [string, "null"]}
+    Site:
+      type: object
+      required: [name, coordinators, switch_ids, switches, connected, homed_elsewhere, missing, round_trips_ms]
+      properties:
+        name: {type: string}
+        coordinators: {type: array, items: {type: string}}
+        switch_ids: {type: string, description: "The switches whose nearest site it is, such as 0-15,20."}
+        switches: {type: integer}
+        connected: {type: integer}
+        homed_elsewhere: {type: integer, description: Those that report to a coordinator in another site.}
+        missing: {type: [integer, "null"], description: Those that a current answer lacks. Null while this coordinator is not ready.}
+        round_trips_ms: {type: object, description: "By other site, between their coordinators.", additionalProperties: {type: integer}}
     Status:
       type: object
       required: [name, ready, waiting_for, leader, time_ms, epoch, switches, coordinators, capacity]
@@ -1677,6 +1691,7 @@ components:
                 type: object
                 properties: {query: {type: string}, status: {type: string}, reason: {type: [string, "null"]}}
         coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         capacity:
           type: object
           properties:

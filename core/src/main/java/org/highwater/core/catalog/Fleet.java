@@ -1,10 +1,10 @@
 package org.highwater.core.catalog;
 
-import java.util.OptionalInt;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.EarlyNotice;

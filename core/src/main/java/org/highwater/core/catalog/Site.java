@@ -34,7 +34,8 @@ public record Site(
       BitSet connected = new BitSet();
       BitSet elsewhere = new BitSet();
       for (Fleet.Device device : devices) {
-        if (withAggregators.equals(List.of(name)) || (withAggregators.contains(name) && fleet.siteOfSwitch(device.id()).equals(name))) {
+        if (withAggregators.equals(List.of(name))
+            || (withAggregators.contains(name) && fleet.siteOfSwitch(device.id()).equals(name))) {
           switches.set(device.id());
           connected.set(device.id(), device.connected());
           elsewhere.set(
@@ -42,7 +43,10 @@ public record Site(
         }
       }
       List<String> members =
-          catalog.members().stream().filter(one -> one.site().equals(name)).map(Member::name).toList();
+          catalog.members().stream()
+              .filter(one -> one.site().equals(name))
+              .map(Member::name)
+              .toList();
       sites.add(
           new Site(
               name,
@@ -56,7 +60,8 @@ public record Site(
   }
 
   /** The longest between any of these coordinators and any of each other site's. */
-  private static Map<String, Integer> roundTripsMs(List<String> from, Catalog catalog, Fleet fleet) {
+  private static Map<String, Integer> roundTripsMs(
+      List<String> from, Catalog catalog, Fleet fleet) {
     Map<String, Integer> bySite = new TreeMap<>();
     for (Member to : catalog.members()) {
       if (!from.contains(to.name())) {

@@ -77,7 +77,8 @@ final class FleetCommand {
         names = "--sites",
         split = ",",
         paramLabel = "N|NAME",
-        description = "How many sites to deal the coordinators over in turn, or the site of each coordinator in their order. Switches find their nearest.")
+        description =
+            "How many sites to deal the coordinators over in turn, or the site of each coordinator in their order. Switches find their nearest.")
     List<String> sites = new ArrayList<>();
 
     @Mixin GeneratedTrafficOptions traffic;
@@ -90,7 +91,7 @@ final class FleetCommand {
           directory.path,
           Stream.of(voters, nonVoters, aggregators).flatMap(List::stream).toList(),
           Roles.of(voters.size(), nonVoters.size(), aggregators.size()),
- sites,
+          sites,
           workload,
           options.headroom,
           options.retentionSeconds,

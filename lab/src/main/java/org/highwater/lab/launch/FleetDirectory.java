@@ -1,8 +1,5 @@
 package org.highwater.lab.launch;
 
-import org.highwater.lab.sites.Sites;
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -10,9 +7,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.highwater.core.catalog.Member;
 import org.highwater.identity.AdminToken;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.wire.config.Addresses;
 
@@ -103,7 +103,8 @@ public final class FleetDirectory {
     }
     if (sites.size() != coordinators || !sites.stream().allMatch(Member::isSiteName)) {
       throw new IllegalArgumentException(
-          "--sites takes a number, or a name of letters, digits, dots and dashes for each of the %d coordinators".formatted(coordinators));
+          "--sites takes a number, or a name of letters, digits, dots and dashes for each of the %d coordinators"
+              .formatted(coordinators));
     }
     return sites;
   }

@@ -1,6 +1,5 @@
 package org.highwater.lab.switches;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.process.SwitchProcess;
@@ -84,7 +84,14 @@ public final class LabSwitch {
       Credentials credentials = credentials(options, id);
       Path revoked = tls.resolve("switch-" + id + ".revoked");
       switches.add(
-          new SwitchSettings(id, coordinators, Optional.empty(), credentials, sources.open(id), List.of(), revoked));
+          new SwitchSettings(
+              id,
+              coordinators,
+              Optional.empty(),
+              credentials,
+              sources.open(id),
+              List.of(),
+              revoked));
     }
     return switches;
   }

@@ -1,9 +1,9 @@
 package org.highwater.lab.simulation;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -134,7 +134,8 @@ class SiteOutagesTest {
         for (Host host : cluster.coordinatorHosts()) {
           if (isBack || !site.contains(host)) {
             softly
-                .assertThat(first.readMs().getOrDefault(host, Long.MAX_VALUE) - Epochs.closeMs(epoch))
+                .assertThat(
+                    first.readMs().getOrDefault(host, Long.MAX_VALUE) - Epochs.closeMs(epoch))
                 .as("the wait %d epochs after the loss", epoch - LOST)
                 .isLessThanOrEqualTo(LONGEST_WAIT_MS);
           }
@@ -149,7 +150,9 @@ class SiteOutagesTest {
     for (long epoch = LOST; epoch <= backEpoch; epoch++) {
       for (long query : cluster.seen.queries.keySet()) {
         Answer last = cluster.seen.revisions(query, epoch).getLast().answer();
-        assertThat(last.contributors()).as("%d epochs after the loss", epoch - LOST).isEqualTo(cluster.enrolled());
+        assertThat(last.contributors())
+            .as("%d epochs after the loss", epoch - LOST)
+            .isEqualTo(cluster.enrolled());
         assertThat(String.valueOf(last.reason())).doesNotContain("no longer held");
       }
     }

@@ -1,19 +1,19 @@
 package org.highwater.system.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.InputStream;
-import org.highwater.core.time.Epochs;
-import org.highwater.client.Request;
-import org.highwater.client.HighwaterClient;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.chaos.Chaos;
 import org.highwater.lab.chaos.FaultKind;
 import org.highwater.lab.check.Checker;
@@ -86,7 +86,8 @@ class SitesIT {
     assertThat(verdict.passed()).as(verdict.report()).isTrue();
   }
 
-  private static void assertThatSwitchesAndClientsStayInTheirSites(Cluster cluster) throws Exception {
+  private static void assertThatSwitchesAndClientsStayInTheirSites(Cluster cluster)
+      throws Exception {
     try (HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
       JsonNode status = client.call(Request.get("/v1/status"));
       for (int tries = 0; tries < 60 && !isSettled(status); tries++) {
@@ -94,15 +95,18 @@ class SitesIT {
         status = client.call(Request.get("/v1/status"));
       }
       assertThat(status.path("name").asText()).isEqualTo("coordinator-2");
-      assertThat(status.path("sites").findValuesAsText("switch_ids")).containsExactly("0,3", "1", "2");
+      assertThat(status.path("sites").findValuesAsText("switch_ids"))
+          .containsExactly("0,3", "1", "2");
       assertThat(status.at("/sites/0/round_trips_ms/site-1").asInt()).isBetween(10, 35);
       assertThat(status.at("/sites/1/round_trips_ms/site-2").asInt()).isBetween(110, 135);
       JsonNode devices = client.call(Request.get("/v1/devices")).path("devices");
-      assertThat(devices.findValuesAsText("site")).containsExactly("site-0", "site-1", "site-2", "site-0");
+      assertThat(devices.findValuesAsText("site"))
+          .containsExactly("site-0", "site-1", "site-2", "site-0");
       assertThat(devices.findValuesAsText("home"))
           .containsExactly("coordinator-0", "coordinator-1", "coordinator-2", "coordinator-0");
       Thread.sleep(Epochs.LENGTH_MS + 1_000);
-      try (InputStream metrics = cluster.apis().getLast().resolve("/metrics").toURL().openStream()) {
+      try (InputStream metrics =
+          cluster.apis().getLast().resolve("/metrics").toURL().openStream()) {
         assertThat(new String(metrics.readAllBytes(), UTF_8))
             .contains(
                 "highwater_site_switches{site=\"site-0\"} 2.0",

@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api.endpoint;
 
-import org.highwater.core.catalog.Member;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Fleet.Device;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.NodeVersion;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;

@@ -1,7 +1,5 @@
 package org.highwater.coordinator.api.endpoint;
 
-import java.util.function.Supplier;
-import org.highwater.core.catalog.Site;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Gauge;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.highwater.admission.decision.Capacity;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -25,6 +24,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.NodeVersion;
+import org.highwater.core.catalog.Site;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
@@ -246,7 +246,11 @@ public final class Health {
           .put("switches", site.switches().size())
           .put("connected", site.connected().size())
           .put("homed_elsewhere", site.homedElsewhere().size())
-          .put("missing", backend.isReady() ? Integer.valueOf(current.missing().intersect(site.switches()).size()) : null);
+          .put(
+              "missing",
+              backend.isReady()
+                  ? Integer.valueOf(current.missing().intersect(site.switches()).size())
+                  : null);
       site.roundTripsMs().forEach(json.putObject("round_trips_ms")::put);
     }
   }
