@@ -1,5 +1,6 @@
 package org.highwater.lab.policy;
 
+import java.util.LongSummaryStatistics;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -105,7 +106,11 @@ public final class StormStudy {
             "ms to the last seal",
             "million pairs",
             "of those discarded",
-            "counters needed");
+            "counters needed",
+            "CPU-s, generators",
+            "CPU-s, meters",
+            "CPU-ms, busiest generator",
+            "CPU-ms, busiest meter");
     for (Policy policy : policies) {
       Workload calm = study.workload();
       VirtualFleet fleet =
@@ -174,6 +179,12 @@ public final class StormStudy {
     long lastBytes = fleet.switches.stream().mapToLong(each -> each.backlog).max().orElse(0);
     long lastSealMs = lastBytes / VirtualSwitch.DRAIN_BYTES_PER_MS;
     slowestMs = Math.max(slowestMs, policy == Policy.OURS ? lastSealMs : 0);
+    LongSummaryStatistics generators =
+        fleet.switches.stream().mapToLong(each -> each.generatorNanos).summaryStatistics();
+    LongSummaryStatistics meters =
+        fleet.switches.stream()
+            .mapToLong(each -> each.allNanos - each.generatorNanos)
+            .summaryStatistics();
     table.row(
         policy,
         phase,
@@ -188,7 +199,11 @@ public final class StormStudy {
         lastSealMs,
         pairs / 1e6,
         Math.max(0, Math.rint((pairs - kept) / 1e4) / 100),
-        stats.stream().mapToLong(TrafficStats::countersNeeded).max().orElse(0));
+        stats.stream().mapToLong(TrafficStats::countersNeeded).max().orElse(0),
+        oneIn * generators.getSum() / 1e9,
+        oneIn * meters.getSum() / 1e9,
+        generators.getMax() / 1_000_000,
+        meters.getMax() / 1_000_000);
   }
 
   private void add(Frame frame, Map<Long, Reported> reported) {

@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -36,6 +38,8 @@ public final class VirtualSwitch {
   static final int STEP_MS = 125;
   static final int DRAIN_BYTES_PER_MS = Budgets.REPORT_BYTES_PER_MS;
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private static final int OBSERVE_MS = 25;
   private static final int TUNING_MS = 250;
   private static final int QUIET_TUNING_MS = 750;
@@ -67,6 +71,11 @@ public final class VirtualSwitch {
 
   /** Those of epochs that are past their deadline, which get what the others leave. */
   private long lateBytes;
+
+  /** The processor's time in the open epoch: for generating its traffic, and for all its steps. */
+  long generatorNanos;
+
+  long allNanos;
 
   private final Backlog pressure = new Backlog();
   private final Counting counting;
@@ -127,6 +136,8 @@ public final class VirtualSwitch {
     schedule.open(records);
     records = 0;
     trafficBytes = 0;
+    generatorNanos = 0;
+    allNanos = 0;
     pressure.open(plan);
     counting.open(epoch, plan, program);
   }
@@ -137,6 +148,7 @@ public final class VirtualSwitch {
    * @param tuning from the progress of earlier steps; null for none
    */
   void step(int elapsedMs, @Nullable Tuning tuning) {
+    long beganNanos = THREADS.getCurrentThreadCpuTime();
     int startMs = elapsedMs - STEP_MS;
     boolean closing = elapsedMs == Epochs.LENGTH_MS;
     boolean often = isBusy() || (tuning != null && tuning.getLevelsCount() > 0);
@@ -173,6 +185,7 @@ public final class VirtualSwitch {
       stats = TrafficStatsCodec.decode(statsMessage);
       tell(elapsedMs + STATS_DELAY_MS, Upstream.newBuilder().setStats(statsMessage));
     }
+    allNanos += THREADS.getCurrentThreadCpuTime() - beganNanos;
   }
 
   private void observe(int elapsedMs) {
@@ -197,7 +210,9 @@ public final class VirtualSwitch {
   private void measureUntil(long limitMs) {
     while (true) {
       if (row == batch.size) {
+        long beganNanos = THREADS.getCurrentThreadCpuTime();
         source.read(batch);
+        generatorNanos += THREADS.getCurrentThreadCpuTime() - beganNanos;
         row = 0;
       }
       int from = row;
