@@ -155,8 +155,9 @@ public final class SwitchHost implements AutoCloseable {
     }
 
     @Override
-    public long poll() {
+    public long poll(long waitedNanos) {
       try {
+        node.noteWaitForThread(waitedNanos);
         return stopped ? -1 : Math.max(0, node.poll());
       } catch (RuntimeException | Error e) {
         stop();
