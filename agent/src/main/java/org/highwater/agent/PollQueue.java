@@ -15,12 +15,8 @@ import org.highwater.core.time.Clock;
 final class PollQueue {
   /** A switch, as far as its turns go. */
   interface Polled {
-    /**
-     * Returns the milliseconds until the next turn; negative for none.
-     *
-     * @param waitedNanos how long the thread has worked for other switches while this one was due
-     */
-    long poll(long waitedNanos);
+    /** Returns the milliseconds until the next turn; negative for none. */
+    long poll();
 
     boolean isHeavy();
   }
@@ -33,10 +29,7 @@ final class PollQueue {
 
   private static final int HEAVY_WEIGHT = 2;
 
-  /** No turn takes longer, unless the process stood still. */
-  private static final long LONGEST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private record Turn(Polled node, long dueNanos, long workedBeforeNanos) {}
+  private record Turn(Polled node, long dueNanos) {}
 
   private final Clock clock;
   private final Queue<Turn> heavy = new PriorityQueue<>(Comparator.comparingLong(Turn::dueNanos));
@@ -45,16 +38,13 @@ final class PollQueue {
   /** The time that heavy switches may take before the next light one has its turn. */
   private long creditNanos;
 
-  /** The time of all turns so far. */
-  private long workedNanos;
-
   PollQueue(Clock clock) {
     this.clock = clock;
   }
 
   void add(Polled node, long pauseMs) {
     long dueNanos = clock.monotonicNanos() + TimeUnit.MILLISECONDS.toNanos(pauseMs);
-    (node.isHeavy() ? heavy : light).add(new Turn(node, dueNanos, workedNanos));
+    (node.isHeavy() ? heavy : light).add(new Turn(node, dueNanos));
   }
 
   /** Polls switches that are due, for about one slice of time at most. */
@@ -66,15 +56,13 @@ final class PollQueue {
           (contended && now - dueNanos(light) < OVERDUE_NANOS)
               ? creditNanos > 0
               : dueNanos(heavy) < dueNanos(light);
-      Turn turn = (heavyFirst ? heavy : light).remove();
-      long pauseMs =
-          turn.node().poll(Math.min(now - turn.dueNanos(), workedNanos - turn.workedBeforeNanos()));
+      Polled node = (heavyFirst ? heavy : light).remove().node();
+      long pauseMs = node.poll();
+      if (pauseMs >= 0) {
+        add(node, pauseMs);
+      }
       long tookNanos = clock.monotonicNanos() - now;
       now += tookNanos;
-      workedNanos += Math.min(tookNanos, LONGEST_TURN_NANOS);
-      if (pauseMs >= 0) {
-        add(turn.node(), pauseMs);
-      }
       if (contended) {
         // The limit keeps a pause of the process from being taken for work.
         creditNanos += (heavyFirst ? -1 : HEAVY_WEIGHT) * tookNanos;

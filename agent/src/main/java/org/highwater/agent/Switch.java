@@ -214,11 +214,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
   }
 
-  /** Tells how long it has been due while other switches had its thread. */
-  void noteWaitForThread(long nanos) {
-    meter.noteWaitForThread(nanos);
-  }
-
   boolean isHeavy() {
     return pollSchedule.isHeavy(meter.records());
   }

@@ -155,9 +155,8 @@ public final class SwitchHost implements AutoCloseable {
     }
 
     @Override
-    public long poll(long waitedNanos) {
+    public long poll() {
       try {
-        node.noteWaitForThread(waitedNanos);
         return stopped ? -1 : Math.max(0, node.poll());
       } catch (RuntimeException | Error e) {
         stop();

@@ -18,7 +18,6 @@ class PollQueueTest {
     private long dueMs;
     long spentMs;
     long longestWaitMs;
-    long toldWaitMs;
 
     Node(boolean heavy, int workMs, int pauseMs) {
       this.heavy = heavy;
@@ -28,8 +27,7 @@ class PollQueueTest {
     }
 
     @Override
-    public long poll(long waitedNanos) {
-      toldWaitMs += waitedNanos / 1_000_000;
+    public long poll() {
       assertThat(nowMs).isGreaterThanOrEqualTo(dueMs);
       longestWaitMs = Math.max(longestWaitMs, nowMs - dueMs);
       nowMs += workMs;
@@ -82,19 +80,6 @@ class PollQueueTest {
     queue.runSlice();
 
     assertThat(queue.dueNanos()).isEqualTo(Long.MAX_VALUE);
-  }
-
-  @Test
-  void aSwitchIsToldHowLongOthersKeptItsThreadButNotOfAPause() {
-    Node first = new Node(false, 30, 1_000);
-    nowMs++;
-    Node second = new Node(false, 1, 1_000);
-    nowMs += 2_000;
-
-    runUntil(nowMs + 31);
-
-    assertThat(first.toldWaitMs).isZero();
-    assertThat(second.toldWaitMs).isEqualTo(30);
   }
 
   private List<Node> light(int count, int workMs, int pauseMs) {

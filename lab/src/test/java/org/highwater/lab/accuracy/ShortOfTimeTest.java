@@ -49,9 +49,6 @@ class ShortOfTimeTest {
   private long epoch = Pipeline.EPOCH;
   private double lateMs;
 
-  /** How many other switches of the same size share its thread. */
-  private int neighbours;
-
   @Test
   void sumsBeyondTheirEnvelopesGiveWayAndTheBystanderDoesNot() {
     Plan plan = plan(SUM, SMALL);
@@ -101,25 +98,6 @@ class ShortOfTimeTest {
     assertUntouched(play(plan, 20, 0));
   }
 
-  @Test
-  void switchesThatOverfillTheirThreadTogetherGiveWayBeyondTheirEnvelopes() {
-    neighbours = 7;
-    Plan plan = plan(SUM, SMALL);
-    for (int flooded = 0; flooded < 2; flooded++) {
-      List<Answer> answers = play(plan, 20, 0);
-
-      assertThat(lateMs).isLessThan(MOST_LATE_MS);
-      assertThat(answers.getFirst().status()).isEqualTo(Answer.Status.OK);
-    }
-  }
-
-  @Test
-  void aBusyThreadDegradesNothingThatStaysInsideItsEnvelope() {
-    neighbours = 7;
-    assertUntouched(play(plan(SUM, AMPLE), 20, 0));
-    assertThat(lateMs).isGreaterThan(2_000);
-  }
-
   private void assertUntouched(List<Answer> answers) {
     assertThat(meter.stats().getThrottled()).isZero();
     assertThat(answers).extracting(Answer::status).containsOnly(Answer.Status.OK);
@@ -156,9 +134,8 @@ class ShortOfTimeTest {
         pauseMs = 0;
       }
       meter.measure(batch, 0, batch.size, prepared);
-      meter.noteWaitForThread(neighbours * nanos);
       meter.spend(nanos, elapsedMs);
-      nowMs = Math.max(nowMs, elapsedMs) + (1 + neighbours) * nanos / 1e6;
+      nowMs = Math.max(nowMs, elapsedMs) + nanos / 1e6;
       if (elapsedMs >= observedMs + 25) {
         observedMs = elapsedMs;
         meter.observe(elapsedMs, 0);

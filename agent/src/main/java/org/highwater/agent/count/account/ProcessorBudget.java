@@ -34,7 +34,7 @@ public final class ProcessorBudget {
   private static final double STEP_MS = 40;
 
   /** No batch takes longer, unless the process stood still. */
-  static final double LONGEST_BATCH_MS = 20;
+  private static final double LONGEST_BATCH_MS = 20;
 
   private int elapsedMs;
   private double busyMs;
