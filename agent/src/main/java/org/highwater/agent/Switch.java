@@ -384,8 +384,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void observe() {
     observedMs = cursor.readUntilMs();
-    boolean fast =
-        meter.records() * Epochs.forecastFactor(elapsedMs()) > TrafficStats.HELPED_RECORDS;
+    double growth = Epochs.forecastFactor(elapsedMs());
+    boolean fast = TrafficStats.needsHelpers(growth * meter.records(), growth * meter.packets());
     if (meter.records() > TrafficStats.HELPED_RECORDS) {
       Lanes.demandVectors();
     }

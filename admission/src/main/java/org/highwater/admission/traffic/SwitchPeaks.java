@@ -61,7 +61,7 @@ record SwitchPeaks(
   }
 
   int helpers() {
-    return records >= TrafficStats.HELPED_RECORDS ? mostHelpers() : 0;
+    return TrafficStats.needsHelpers(records, packets) ? mostHelpers() : 0;
   }
 
   /** Those that it would start if it had enough records. */

@@ -137,7 +137,7 @@ public record TrafficStats(
   public static final int BUSY_RECORDS = 40_000;
 
   /**
-   * A switch with this many records an epoch starts its helper threads. It is about an eighth of
+   * A switch with this many packets an epoch starts its helper threads. It is about an eighth of
    * what one core was measured to carry with 500 queries (journal/packet-path.md).
    */
   public static final long HELPED_RECORDS = 3_000_000;
@@ -157,6 +157,15 @@ public record TrafficStats(
    */
   public static boolean areSinglePackets(double records, double packets) {
     return packets < 2 * records;
+  }
+
+  /**
+   * Whether a switch with so much traffic an epoch starts its helper threads. Those cost it
+   * counters, and flow records run short of counters long before they fill a core. So they start
+   * at twice as many (journal/ok-in-a-storm.md).
+   */
+  public static boolean needsHelpers(double records, double packets) {
+    return records >= HELPED_RECORDS * (areSinglePackets(records, packets) ? 1 : 2);
   }
 
   /** Whether it still stands for a switch that has gone silent, whose traffic may well return. */

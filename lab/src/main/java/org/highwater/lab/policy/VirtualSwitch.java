@@ -196,8 +196,8 @@ public final class VirtualSwitch {
   /** It has no helper threads, but must do without the counters that a real switch gives them. */
   private void makeRoomForHelpersIfFast() {
     if (!helped
-        && records > TrafficStats.HELPED_RECORDS
-        && counting instanceof HighwaterCounting ours) {
+        && counting instanceof HighwaterCounting ours
+        && TrafficStats.needsHelpers((double) records, (double) ours.meter().packets())) {
       helped = true;
       ours.meter().makeRoomForHelpers();
     }
