@@ -1,5 +1,6 @@
 package org.highwater.lab.launch;
 
+import org.highwater.lab.traffic.Workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -27,6 +28,11 @@ final class JvmCommands {
   private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
   private static final int MANY_SWITCHES = 1_000;
   private static final int THREADS_PER_CORE = 2;
+
+  /** So many records an epoch take about a fortieth of a core in a storm. */
+  private static final int OWN_THREAD_RECORDS = 100_000;
+
+  private static final int MOST_THREADS_PER_CORE = 40;
 
   /** One core's time for a whole warm-up of a switch process, with its compilers. */
   private static final int WARM_UP_CORE_MS = 16_000;
@@ -100,6 +106,10 @@ final class JvmCommands {
       threads = Math.ceilDiv(3 * cores, 4 * neighbours);
     }
     threads = Math.min(ids.size(), threads);
+    int processors = Math.min(cores, threads / THREADS_PER_CORE + 2);
+    if (needThreadsOfTheirOwn(traffic, ids.size() * neighbours, cores)) {
+      threads = ids.size();
+    }
     List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
     if (ids.size() > 1) {
       long heapMb = 128L + (long) HEAP_PER_PACKED_SWITCH_MB * ids.size();
@@ -116,7 +126,7 @@ final class JvmCommands {
         command.add("-D" + WarmUp.BUDGET_PROPERTY + "=" + WARM_UP_CORE_MS * neighbours / cores);
       }
       command.add("-Xmx" + heapMb + "m");
-      command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads / THREADS_PER_CORE + 2));
+      command.add("-XX:ActiveProcessorCount=" + processors);
     }
     command.addAll(extraOptions);
     command.addAll(List.of("-cp", switchClassPath(ids.size() > 1), LabSwitch.class.getName()));
@@ -129,6 +139,20 @@ final class JvmCommands {
             .collect(Collectors.joining(",")));
     command.addAll(traffic.arguments());
     return command;
+  }
+
+  /**
+   * A switch never leaves its thread. So where all are busy, some thread has several of the busiest
+   * and falls behind on a machine that is half idle. The kernel moves threads to where there is
+   * time.
+   *
+   * @param switches on this machine
+   */
+  static boolean needThreadsOfTheirOwn(SwitchTraffic traffic, int switches, int cores) {
+    return traffic instanceof SwitchTraffic.Generated generated
+        && Workload.parse(generated.workload()).nominalRecords() / generated.switches()
+            >= OWN_THREAD_RECORDS
+        && switches <= MOST_THREADS_PER_CORE * cores;
   }
 
   List<String> delayLine(String name, Sites sites) throws IOException {
