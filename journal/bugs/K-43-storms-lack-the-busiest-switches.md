@@ -1,6 +1,6 @@
 # K-43. In a storm, first answers lack the busiest switches
 
-**Open.** Where switches share cores that a storm fills, revision 0 can lack the busiest. The benchmark has passed once with the last fix, and its other seed has not been run since.
+**Open.** Where switches share cores that a storm fills, revision 0 can lack the busiest. The benchmark has passed once, on 32 idle cores. A likely cause on many machines is fixed in the lab, and that run has not been repeated.
 
 ## How it showed
 
@@ -49,6 +49,37 @@ With the fix's first form that seed failed. By the switches' own times, they and
 One more trial counted a switch's wait for its turn against its `ProcessorBudget`, and read traces in larger steps. The busy switches had nearly caught up by the storm's fifth epoch, and revision 0 had 87% of the traffic. That is no pass, and sheds more, so it was not kept.
 
 With that form, only 77 to 83% of the first epoch's answers were `ok`, where the benchmark wants 95%. In virtual time 94% are now.
+
+## On many machines
+
+With 100 switches of `kestrel` on each of 40 machines of eight cores, no revision 0 of 40 storm epochs had every switch. They lacked 16 to 122, though the machines were 58% busy at the median.
+
+**Where the time goes.** `lab study storm` now times the generator and the meter apart. These are CPU-seconds an epoch for the whole fleet, scaled up from one switch in 80 (7 for `wide`). The machine was shared and full, and the same work varied by a third.
+
+| | generators | meters | the busiest generator; meter | last seal, by the uplink alone |
+| --- | ---: | ---: | --- | ---: |
+| `kestrel`, calm | 46 | 370 | 0.06; 0.69 | 374 ms |
+| the storm's first epoch | 134 | 1,127 | 0.16; 1.56 | 505 ms |
+| its second | 123 | 944 | 0.14; 1.40 | 601 ms |
+| `wide`, calm | 3 | 64 | 0.05; 0.95 | 311 ms |
+| the storm's first epoch | 11 | 170 | 0.15; 2.43 | 427 ms |
+| its second | 12 | 154 | 0.15; 2.10 | 417 ms |
+
+- **The generator** has 6 to 12% of the time.
+- **The uplink** is not the cause. It holds the last seal for 0.6 s, and some answers that lacked switches came after 956 ms, before any cutoff. So those switches were not awaited, which means that they were 2 s behind in counting.
+- **The tuner** shapes the cost. About 45% of a storm epoch's work falls in its first second, while sampling thresholds trail the traffic.
+- **The meter** of the busiest switch needs a third of a core. No switch is short of time by itself, so none sheds anything.
+
+**The likely cause** is that a switch never leaves its thread, and the lab dealt each machine's 100 switches to 17. We added up that run's own traffic by thread, at the 0.39 µs a record of the table.
+A machine needs 29 of its 40 s. The mean thread needs 1.7 s of an epoch's 5, but the fullest 4.5 s. 248 switches are on threads that need over 3.75 s, and 166 over 4 s. The hosts withheld up to a quarter of the time, and such a thread then falls behind for as long as the storm lasts.
+
+**The fix** is in the lab, since a real switch has its own processor: busy generated switches get a thread each, and the kernel spreads them. If a whole machine is short, each switch's own `ProcessorBudget` then sees that. This rests on the sums above, and no run on many machines has confirmed it.
+
+**What failed.** The commit "Try having switches that share a busy thread sample less" had `PollQueue` tell each switch how long it had waited. One that trailed by too much halved the samples of the sums that were on pace to leave their envelopes.
+In a flood that 40 queries sample, that took a thread's lag from over 2 s to under 0.4 s. On `kestrel`, with six switches on a thread that had two thirds of the speed it needed, it saved nothing: the lag grew by 2 to 3.6 s an epoch, and the reports fell by under 1%.
+A storm's time goes to the first second, when nothing is yet known to be beyond its envelope, and after that mostly to work that every record needs. The model gave a trailing switch no later tuning, as coordinators do, so it may understate the gain.
+
+**`wide` on one machine** needs 165 to 180 CPU-seconds in the table's conditions, before sockets and coordinators. On 24 cores that other work shared, a run had last-resort answers even before its storm, and says nothing. A third of a switch's time there is the emptying of its flow cache, whose cost follows the flows and not the records.
 
 ## Test
 

@@ -161,8 +161,8 @@ public record TrafficStats(
 
   /**
    * Whether a switch with so much traffic an epoch starts its helper threads. Those cost it
-   * counters, and flow records run short of counters long before they fill a core. So they start
-   * at twice as many (journal/ok-in-a-storm.md).
+   * counters, and flow records run short of counters long before they fill a core. So they start at
+   * twice as many (journal/ok-in-a-storm.md).
    */
   public static boolean needsHelpers(double records, double packets) {
     return records >= HELPED_RECORDS * (areSinglePackets(records, packets) ? 1 : 2);

@@ -1,6 +1,5 @@
 package org.highwater.lab.launch;
 
-import org.highwater.lab.traffic.Workload;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -21,6 +20,7 @@ import org.highwater.core.catalog.Member;
 import org.highwater.lab.sites.DelayLine;
 import org.highwater.lab.sites.Sites;
 import org.highwater.lab.switches.LabSwitch;
+import org.highwater.lab.traffic.Workload;
 
 /** The command lines of a lab's processes, sized to this machine. */
 final class JvmCommands {

@@ -1,11 +1,11 @@
 package org.highwater.lab.policy;
 
-import java.util.LongSummaryStatistics;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.CompiledPlan;
