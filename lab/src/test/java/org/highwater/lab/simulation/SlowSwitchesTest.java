@@ -11,6 +11,9 @@ import org.highwater.lab.simulation.cluster.Observations.Revision;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,8 @@ class SlowSwitchesTest {
           .isEqualTo(cluster.enrolled().minus(DeviceSet.parse("" + SMALL)));
       assertThat(revisions(epoch).getLast().contributors()).isEqualTo(cluster.enrolled());
     }
+    // The pauses are no faults to the checker, so only the rule for slow switches excuses one.
+    assertThat(new Evidence(cluster, new Faults()).check(Invariant.all()).violations()).isEmpty();
   }
 
   /** The flooded switch is less late than the small one, so an answer may lack that alone. */

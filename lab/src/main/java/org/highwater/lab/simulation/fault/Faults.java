@@ -19,6 +19,9 @@ public final class Faults {
   private final List<Long> turnsMs = new ArrayList<>();
   private long endMs;
 
+  /** For a run without faults. */
+  public Faults() {}
+
   /** Half of the runs have faults one at a time; in the others they pile up. */
   public Faults(SimulatedCluster cluster, List<FaultKind> kinds, SplittableRandom random) {
     boolean overlapping = random.nextBoolean();
