@@ -101,6 +101,11 @@ final class BenchCommand implements Callable<Integer> {
   Path recordings = Path.of("run/recordings");
 
   @Option(
+      names = "--keep-recording",
+      description = "Plays a recording that other code made. Use it only if reports are unchanged.")
+  boolean keepRecording;
+
+  @Option(
       names = "--fault",
       paramLabel = "FAULT",
       description =
@@ -262,7 +267,7 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   private Scorecard play(Scenario scenario) throws IOException, InterruptedException {
-    Recordings store = new Recordings(recordings);
+    Recordings store = new Recordings(recordings, keepRecording);
     Workload calm = calmWorkload(scenario);
     if (!generated.namesSeed()) {
       calm = calm.withSeed(store.usualSeed(calm.seed()));

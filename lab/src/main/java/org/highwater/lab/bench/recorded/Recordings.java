@@ -39,7 +39,17 @@ public final class Recordings {
 
   private final Path root;
 
+  private final boolean playsAnyCode;
+
   public Recordings(Path root) throws IOException {
+    this(root, /* playsAnyCode= */ false);
+  }
+
+  /**
+   * @param playsAnyCode whether a recording is kept although other code made it
+   */
+  public Recordings(Path root, boolean playsAnyCode) throws IOException {
+    this.playsAnyCode = playsAnyCode;
     this.root = Files.createDirectories(root);
   }
 
@@ -58,7 +68,7 @@ public final class Recordings {
     Path directory = root.resolve(load.workload() + "," + hash(inputs, List.of()));
     Path stamp = directory.resolve("made-by");
     String code = hash("", RECORDING_PACKAGES);
-    if (!Files.exists(stamp) || !Files.readString(stamp).equals(code)) {
+    if (!Files.exists(stamp) || !(playsAnyCode || Files.readString(stamp).equals(code))) {
       try (DirectoryStream<Path> stale =
           Files.newDirectoryStream(Files.createDirectories(directory))) {
         for (Path file : stale) {
