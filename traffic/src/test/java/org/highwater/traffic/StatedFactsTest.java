@@ -4,16 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A setting gives what no export shows, and never shortens the wait for what one will show. */
 class StatedFactsTest extends ScriptedRouter {
+  private static final long NEVER = -1;
+
+  /** Outlasts each run, as the file does. */
+  private final KnownStreams saved = new KnownStreams();
+
+  @Override
+  void start() {
+    start(saved);
+  }
+
   @BeforeEach
   void makeRoom() {
     bufferBytes = 8 << 20;
@@ -73,23 +83,61 @@ class StatedFactsTest extends ScriptedRouter {
     assertThat(LongStream.range(0, 11)).noneMatch(collector::isComplete);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "G-231: a new switch does not wait for options whose template has not come",
-      withExceptions = AssertionError.class)
-  void aStaleConfiguredRateScalesNothingBeforeOptionsThatComeUnannounced() {
-    samplingRate = 1_000;
+  /** The router samples 1 in {@code rate}, and sends its options' template only with them. */
+  private void stateRateAt(long statedMs, int rate, int seconds) {
     run(
-        70,
+        seconds,
         ms -> {
-          if (ms == 59_050) {
-            send(ms, Ipfix.message(1, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 34, 4)));
-            export(1, OPTIONS, about(149, 1).with(34, 100));
+          if (ms == statedMs) {
+            export(1, OPTIONS, about(149, 1).with(34, rate));
           }
           export(1, FLOWS, flow(VICTIM, 1));
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000})
+  void aRestartedSwitchWaitsForTheOptionsOfARouterThatHasSentThemBefore(int configured) {
+    samplingRate = configured;
+    stateRateAt(50, configured, 20);
+    stateRateAt(NEVER, 100, 3);
+
+    stateRateAt(59_050, 100, 70);
 
     assertThat(LongStream.range(0, 11)).noneMatch(collector::isComplete);
+  }
+
+  @Test
+  void aRestartedSwitchCountsFromItsStartOnceTheOptionsAgree() {
+    samplingRate = 1_000;
+    stateRateAt(50, 1_000, 20);
+
+    stateRateAt(29_050, 1_000, 35);
+
+    assertThat(counted(2, VICTIM)).isEqualTo(50_000);
+  }
+
+  @Test
+  void aRateThatOptionsRefutedIsNotBelievedAfterARestartButACorrectedOneIs() {
+    samplingRate = 1_000;
+    stateRateAt(50, 100, 20);
+
+    stateRateAt(NEVER, 100, 200);
+    assertThat(LongStream.range(0, 40)).noneMatch(collector::isComplete);
+
+    samplingRate = 100;
+    stateRateAt(NEVER, 100, 70);
+    assertThat(counted(2, VICTIM)).isEqualTo(5_000);
+  }
+
+  /** Nothing tells this router from one that sends no options, whose switch must not wait. */
+  @Test
+  void aConfiguredRateIsBelievedAtOnceOfARouterThatHasNeverMentionedRates() {
+    samplingRate = 1_000;
+
+    stateRateAt(NEVER, 1_000, 20);
+
+    assertThat(counted(2, VICTIM)).isEqualTo(50_000);
   }
 
   @Test

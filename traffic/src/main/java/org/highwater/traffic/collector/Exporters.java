@@ -3,13 +3,17 @@ package org.highwater.traffic.collector;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.export.EarlierRates;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * waited for until another takes its place, since a dead line card sounds like an idle one.
  */
 final class Exporters {
+  /** Begins a saved stream whose router states rates. No preamble or memo of losses begins so. */
+  private static final Pattern RATES_MEMO = Pattern.compile("04(\\p{XDigit}{8})");
+
   /** Chosen, not measured: a large router has a few streams for each of about 20 line cards. */
   static final int MAX_STREAMS = 64;
 
@@ -115,7 +122,13 @@ final class Exporters {
       Exporter exporter = newExporter(id);
       exporter.carriesTraffic = true;
       exporter.remembered = true;
-      exporter.preamble = router.declaredLosses.recall(saved, nowMs) ? "" : saved;
+      Matcher rates = RATES_MEMO.matcher(saved);
+      String rest = saved;
+      if (rates.lookingAt()) {
+        exporter.stream.recall(new EarlierRates(HexFormat.fromHexDigits(rates.group(1))));
+        rest = saved.substring(rates.end());
+      }
+      exporter.preamble = router.declaredLosses.recall(rest, nowMs) ? "" : rest;
       byId.put(id, exporter);
     }
   }
@@ -131,13 +144,22 @@ final class Exporters {
     return new Exporter(id, stream, intake);
   }
 
-  /** The streams that are waited for, each with its preamble or else the memo of losses. */
+  /**
+   * The streams that are waited for, each with its memo of rates, and its preamble or else the memo
+   * of losses.
+   */
   Map<StreamId, String> allAwaited(long nowMs) {
     String memo = router.declaredLosses.memo(nowMs);
     return awaited()
         .collect(
             Collectors.toMap(
-                each -> each.id, each -> each.preamble.isEmpty() ? memo : each.preamble));
+                each -> each.id,
+                each -> ratesMemo(each) + (each.preamble.isEmpty() ? memo : each.preamble)));
+  }
+
+  private String ratesMemo(Exporter exporter) {
+    EarlierRates rates = exporter.stream.ratesForNextRun(router.settings.samplingRate());
+    return rates == null ? "" : "04%08x".formatted(rates.refutedRate());
   }
 
   /** Null if it is new and there is no room for it. */

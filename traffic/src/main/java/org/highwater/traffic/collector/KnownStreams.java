@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The streams that one router is known to have, kept across restarts of its switch. Each has its
- * preamble in hex, if the exporter seldom repeats that, or else any {@link DeclaredLosses#memo}.
+ * The streams that one router is known to have, kept across restarts of its switch. Each has, in
+ * hex, what the next run must know of it ({@link Exporters#allAwaited}).
  *
  * <p>The file's first line is the listener's address, and each other line is a stream: its sender,
  * port, session, domain and preamble. It is written in the background, since a listener that stands

@@ -69,6 +69,14 @@ public interface ExportStream {
     return false;
   }
 
+  /** Null if the router is not known to state rates in options. */
+  default @Nullable EarlierRates ratesForNextRun(int promisedRate) {
+    return null;
+  }
+
+  /** Takes what {@link #ratesForNextRun} gave before the switch restarted. */
+  default void recall(EarlierRates earlier) {}
+
   /** Whether such a statement, of any rate, may still come by {@code latestMs}. */
   default boolean expectsRate(long fromMs, long untilMs, long nowMs, long latestMs) {
     return false;

@@ -25,6 +25,7 @@ import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.OtherProtocols;
+import org.jspecify.annotations.Nullable;
 
 /**
  * IPFIX (RFC 7011) or NetFlow v9 (RFC 3954) from one observation domain. Its records are flows, or
@@ -161,6 +162,16 @@ final class FlowStream implements ExportStream {
   @Override
   public boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
     return rates.anyUnconfirmed(fromMs, untilMs, promisedRate);
+  }
+
+  @Override
+  public @Nullable EarlierRates ratesForNextRun(int promisedRate) {
+    return rates.forNextRun(promisedRate);
+  }
+
+  @Override
+  public void recall(EarlierRates earlier) {
+    facts.earlierRates = earlier;
   }
 
   @Override

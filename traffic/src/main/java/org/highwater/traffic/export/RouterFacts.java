@@ -26,6 +26,9 @@ final class RouterFacts {
   /** Whether a record has been left to the rate that the operator promised. */
   boolean usedUnstatedRate;
 
+  /** What a run of the switch before this one heard of the router's rates, if anything. */
+  @Nullable EarlierRates earlierRates;
+
   /** The scopes that pick whole flows, which they may do on top of any sampling of packets. */
   final Set<Long> flowSelectors = new HashSet<>();
 

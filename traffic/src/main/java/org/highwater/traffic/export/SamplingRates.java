@@ -105,7 +105,7 @@ final class SamplingRates {
   private boolean describesDevice;
   private boolean hasTemplateOfRates;
 
-  /** When a record was first left to the promised rate, though options of rates were announced. */
+  /** When a record was first left to the promised rate, though options of rates were due. */
   private long promiseUsedSinceMs = Long.MAX_VALUE;
 
   /** Whether {@link #ofDomain} is expressly about one line card or domain, and which domain. */
@@ -296,9 +296,7 @@ final class SamplingRates {
   /** The rate of a record that its own domain says nothing about. */
   private int ofRouter(DataRecord data, long nowMs, int promisedRate) {
     int rate = UNSTATED_RATE;
-    boolean contradicted = contradicts(promisedRate);
     for (SamplingRates other : router.rates()) {
-      contradicted |= other.contradicts(promisedRate);
       if (hasTemplateOfRates || (other.carriesTraffic && !other.describesDevice)) {
         // Line cards that each describe their samplers may use one number for different ones.
         continue;
@@ -316,10 +314,10 @@ final class SamplingRates {
       return rate;
     }
     router.usedUnstatedRate = true;
-    if (hasTemplateOfRates) {
+    if (hasTemplateOfRates || router.earlierRates != null) {
       promiseUsedSinceMs = Math.min(promiseUsedSinceMs, nowMs);
     }
-    if (promisedRate != UNSTATED_RATE && contradicted) {
+    if (isRefuted(promisedRate)) {
       return UNUSABLE_RATE;
     }
     for (SamplingRates other : router.rates()) {
@@ -337,6 +335,27 @@ final class SamplingRates {
       return !owner.describesOnePart || owner.describedDomain == domain;
     }
     return !(router.samplersAreNamed && statement.equals(owner.unanimous));
+  }
+
+  /** Whether the router's latest options, in this run or else an earlier one, say otherwise. */
+  private boolean isRefuted(int promisedRate) {
+    if (promisedRate == UNSTATED_RATE) {
+      return false;
+    }
+    for (SamplingRates other : router.rates()) {
+      if (other.contradicts(promisedRate)) {
+        return true;
+      }
+    }
+    EarlierRates earlier = router.rates().isEmpty() ? router.earlierRates : null;
+    return contradicts(promisedRate) || (earlier != null && earlier.refutedRate() == promisedRate);
+  }
+
+  /** Null if the router is not known to state rates. */
+  @Nullable EarlierRates forNextRun(int promisedRate) {
+    return router.rates().isEmpty()
+        ? router.earlierRates
+        : new EarlierRates(isRefuted(promisedRate) ? promisedRate : 0);
   }
 
   private boolean contradicts(int promisedRate) {
