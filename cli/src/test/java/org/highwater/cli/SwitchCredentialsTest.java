@@ -34,7 +34,17 @@ class SwitchCredentialsTest {
         .hasMessageContaining("tls.authority: did not sign");
   }
 
-  private List<SwitchConfig> load(String authority, String key) throws IOException {
+  @Test
+  void aSwitchHasNoSiteUnlessItNamesAValidOne() throws IOException {
+    Authority.create(directory).issueSwitch(0, directory);
+
+    assertThat(load("ca.pem", "switch-0.key").getFirst().site()).isEmpty();
+    assertThat(load("ca.pem", "switch-0.key", "site: fra").getFirst().site()).contains("fra");
+    assertThatThrownBy(() -> load("ca.pem", "switch-0.key", "site: New York"))
+        .hasMessageContaining("site: expected up to 64 letters");
+  }
+
+  private List<SwitchConfig> load(String authority, String key, String... more) throws IOException {
     String yaml =
         """
         tls: {authority: %s, certificate: switch-0.pem, key: %s}
@@ -42,6 +52,6 @@ class SwitchCredentialsTest {
         source: {from: "-"}
         """
             .formatted(authority, key);
-    return SwitchConfig.load(Files.writeString(directory.resolve("switch.yaml"), yaml));
+    return SwitchConfig.load(Files.writeString(directory.resolve("switch.yaml"), yaml + String.join("\n", more)));
   }
 }

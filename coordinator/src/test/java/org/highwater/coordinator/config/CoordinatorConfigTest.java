@@ -86,6 +86,14 @@ class CoordinatorConfigTest {
   }
 
   @Test
+  void aCoordinatorIsInTheDefaultSiteUnlessItNamesAValidOne() throws IOException {
+    assertThat(load(GOOD).self().site()).isEqualTo(Member.DEFAULT_SITE);
+    assertThat(load(GOOD + "site: fra-1\n").self().site()).isEqualTo("fra-1");
+    assertThatThrownBy(() -> load(GOOD + "site: New York\n"))
+        .hasMessageContaining("site: expected up to 64 letters");
+  }
+
+  @Test
   void readsRevokedSerialsInHex() throws IOException {
     assertThat(load(GOOD).revokedSerials()).isEmpty();
     assertThat(
