@@ -256,6 +256,7 @@ public final class PeerMesh implements Connection.Listener {
     copies.limitArrivals(isBehindSwitches() ? 0 : link.copyBytesPerSecond(now), now);
     peers.values().forEach(peer -> peer.keepConnected(dialer, now));
     detector.judge(inTouch, starved, now);
+    copies.setView(view());
     disks.count(catalog.members(), this::reaches, this::hasCurrentLog);
     time.update(catalog, majority.steadyForMs());
     if (awaitsRepairs && majority.isReached()) {

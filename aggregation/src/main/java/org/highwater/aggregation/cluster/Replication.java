@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -184,6 +185,18 @@ final class Replication {
     inFlight.clear();
     inFlightBytes = 0;
     window = new CongestionWindow();
+  }
+
+  /** Repairs these switches' frames in the epochs that are copied whole. */
+  void sendAgain(ReportStore store, IntPredicate devices) {
+    for (EpochReports reports : store.epochs().values()) {
+      Cursor cursor = cursors.get(reports);
+      if (cursor != null && reports.toCopy().copiesAll()) {
+        reports.toCopy().frames().subList(0, cursor.next[0]).stream()
+            .filter(frame -> devices.test(frame.from().device()))
+            .forEach(cursor.repairs::add);
+      }
+    }
   }
 
   /**

@@ -71,6 +71,18 @@ final class SpareCopies {
     peers.forEach(peer -> peer.replication.sendAllAgain(store, Long.MAX_VALUE));
   }
 
+  /** An aggregator that stands in for a holder in another site is sent what that one was sent. */
+  void setView(MembershipView view) {
+    if (switchHolders.setView(view.members())) {
+      for (Peer peer : peers) {
+        String other = peer.member.name();
+        peer.replication.sendAgain(
+            store,
+            device -> switchHolders.isFirstElsewhere(other, device) && !switchHolders.of(device).contains(other));
+      }
+    }
+  }
+
   boolean isAggregator() {
     return self != null;
   }
@@ -115,6 +127,10 @@ final class SpareCopies {
 
   /** Which spare copy of a switch's frames that peer is sent; -1 if none. */
   private int copyOf(int device, Peer peer) {
+    if (switchHolders.isFirstElsewhere(peer.member.name(), device)) {
+      // A site's loss is one failure, so the copy outside this site is as urgent as any.
+      return 0;
+    }
     List<String> names = switchHolders.of(device);
     int rank = names.indexOf(peer.member.name());
     int ownRank = names.indexOf(name);

@@ -34,6 +34,7 @@ class SiteOutagesTest {
   private static final int ONE_WAY_MS = 45;
   private static final int LONGEST_WAIT_MS = 1_500;
   private static final int EPOCHS_AFTER = 8;
+  private static final long FIVE_COORDINATORS = 7;
 
   private final Timeline timeline = new Timeline(null);
   private SimulatedCluster cluster;
@@ -79,6 +80,21 @@ class SiteOutagesTest {
           .singleElement()
           .matches(home -> cluster.siteOf(home.host).contains(device), "is in the switch's site");
     }
+  }
+
+  /** The first cut leaves some switches without their only standby outside their own site. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reportsThatAwaitOneSitesReturnOutliveTheNextSitesLoss(int turn) {
+    start(FIVE_COORDINATORS);
+    assertThat(cluster.coordinators).hasSize(5);
+    cutOffUntil(LOST + 2);
+    int first = cluster.coordinatorHosts().indexOf(site.getFirst());
+    site = cluster.siteOf(cluster.coordinatorHosts().get(first + turn));
+    forWaysOutOf(site, way -> way.cuts++);
+    timeline.runUntil(Epochs.closeMs(LOST + 12));
+
+    assertWholeInTheEnd(LOST + 1);
   }
 
   private void start(long seed) {
