@@ -52,6 +52,7 @@ class SwitchCredentialsTest {
         source: {from: "-"}
         """
             .formatted(authority, key);
-    return SwitchConfig.load(Files.writeString(directory.resolve("switch.yaml"), yaml + String.join("\n", more)));
+    return SwitchConfig.load(
+        Files.writeString(directory.resolve("switch.yaml"), yaml + String.join("\n", more)));
   }
 }

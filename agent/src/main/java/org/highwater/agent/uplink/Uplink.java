@@ -306,6 +306,7 @@ public final class Uplink implements Connection.Listener {
    */
   private void keepConnections(long now) {
     int working = 0;
+    String silentSite = null;
     boolean seeking = now > homeDueMs();
     boolean slow = isHomeSlow(now);
     // A home that had no spare copies needs the whole epoch again, and another may hold more of it.
@@ -349,8 +350,13 @@ public final class Uplink implements Connection.Listener {
         }
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
-      seeking &= route == home || !route.isAnswering(budget.suspicionMs(), now);
-      slow &= route == home || !route.isAnswering(budget.suspicionMs(), now);
+      boolean answering = route != home && route.isAnswering(budget.suspicionMs(), now);
+      // A cut between two sites silences all standbys in one, so only the first is waited for.
+      seeking &= !answering || route.site.equals(silentSite);
+      if (route != home && route.probePending && !answering && !routes.sites().isEmpty()) {
+        silentSite = route.site;
+      }
+      slow &= !answering;
       working += route.isWorking(now) || route.isFirstDialPending(now) ? 1 : 0;
     }
   }
@@ -591,7 +597,19 @@ public final class Uplink implements Connection.Listener {
     if (now > homeDueMs()) {
       keepConnections(now);
     }
+    if (owesSignOfLife(route, downstream, now)) {
+      sendStatus(route, false, now);
+    }
     sendFrames(now);
+  }
+
+  /** Other sites soon stop waiting for a site from which they hear nothing after such news. */
+  private boolean owesSignOfLife(Route route, Downstream news, long now) {
+    return home != null
+        && route.open
+        && !route.site.equals(home.site)
+        && news.getExcludedList().contains(home.address)
+        && route.statusSentMs < now;
   }
 
   @Override

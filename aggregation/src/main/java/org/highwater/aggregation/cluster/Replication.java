@@ -1,6 +1,5 @@
 package org.highwater.aggregation.cluster;
 
-import java.util.function.IntPredicate;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.CopyQueue;

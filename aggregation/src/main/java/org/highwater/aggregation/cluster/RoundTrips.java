@@ -28,6 +28,11 @@ public final class RoundTrips {
     return ms == null ? OptionalInt.empty() : OptionalInt.of(ms);
   }
 
+  /** Between any two coordinators; 0 if none has been measured. */
+  public int longestMs() {
+    return byMeasurer.values().stream().flatMap(own -> own.values().stream()).reduce(0, Math::max);
+  }
+
   /** Measures this node's links and adds them, if that is due. */
   void describe(Collection<Peer> peers, long now, PeerHeartbeat.Builder heartbeat) {
     if (now - toldMs >= Epochs.LENGTH_MS) {

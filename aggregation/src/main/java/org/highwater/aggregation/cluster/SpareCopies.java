@@ -78,7 +78,9 @@ final class SpareCopies {
         String other = peer.member.name();
         peer.replication.sendAgain(
             store,
-            device -> switchHolders.isFirstElsewhere(other, device) && !switchHolders.of(device).contains(other));
+            device ->
+                switchHolders.isFirstElsewhere(other, device)
+                    && !switchHolders.of(device).contains(other));
       }
     }
   }

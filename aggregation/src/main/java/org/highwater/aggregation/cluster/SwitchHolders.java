@@ -42,7 +42,10 @@ public final class SwitchHolders {
               .collect(Collectors.toMap(Member::switchAddress, Member::name, (first, _) -> first));
       ownSite = List.of(catalog.siteOf(name));
       elsewhere =
-          catalog.aggregators().stream().filter(one -> !ownSite.contains(one.site())).map(Member::name).toList();
+          catalog.aggregators().stream()
+              .filter(one -> !ownSite.contains(one.site()))
+              .map(Member::name)
+              .toList();
       computed.clear();
       firstElsewhere.clear();
     }

@@ -8,8 +8,9 @@ import org.highwater.core.time.TimeBudget;
 
 /**
  * Decides which switches an epoch's first answers wait for: those that were heard lately and are
- * keeping up, less a few {@linkplain SlowSwitches slow} ones. So neither a dead switch nor a small
- * slow one delays anything. No other class decides this.
+ * keeping up, less a few {@linkplain SlowSwitches slow} ones and those of a {@linkplain LostSites
+ * lost site}. So neither a dead switch nor a small slow one delays anything. No other class decides
+ * this.
  */
 public final class ExpectedSwitches {
   /**
@@ -25,6 +26,7 @@ public final class ExpectedSwitches {
   private final EpochWatermark watermark;
   private final ReportLocations locations;
   private final SlowSwitches slow;
+  private final LostSites lostSites;
   private final IntFunction<BitSet> keepingUp;
 
   /**
@@ -36,8 +38,10 @@ public final class ExpectedSwitches {
       ReportLocations locations,
       EpochWatermark watermark,
       SlowSwitches slow,
+      LostSites lostSites,
       IntFunction<BitSet> keepingUp) {
     this.slow = slow;
+    this.lostSites = lostSites;
     this.mesh = mesh;
     this.watermark = watermark;
     this.locations = locations;
@@ -51,6 +55,7 @@ public final class ExpectedSwitches {
     if (mesh.sinceOutageMs() >= RECONNECT_MS) {
       awaited.and(keepingUp.apply(TimeBudget.EXPIRY_MS));
     }
+    awaited.andNot(lostSites.switches());
     awaited.andNot(slow.notWorthWaitingFor(epoch, awaited, catalog));
     awaited.andNot(locations.excused(epoch));
     awaited.andNot(available);

@@ -254,6 +254,12 @@ final class FleetRegistry implements Fleet {
     return connected;
   }
 
+  /** However long ago that coordinator was last heard. */
+  BitSet lastSwitchesAt(String coordinator) {
+    Homes last = homes.get(coordinator);
+    return last == null ? new BitSet() : last.switches();
+  }
+
   private BitSet switchesAt(String coordinator) {
     Homes last = homes.get(coordinator);
     return last == null || clock.monotonicMs() - last.heardMs() > TimeBudget.EXPIRY_MS

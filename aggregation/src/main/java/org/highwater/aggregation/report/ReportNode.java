@@ -15,6 +15,7 @@ import org.highwater.aggregation.publish.AwaitedReports;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.ExpectedSwitches;
 import org.highwater.aggregation.publish.LastResort;
+import org.highwater.aggregation.publish.LostSites;
 import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.publish.SlowSwitches;
@@ -110,6 +111,7 @@ public final class ReportNode {
   private final AwaitedReports awaited;
   private final ReportLocations locations;
   private final Ingest ingest;
+  private final LostSites lostSites;
   private final EarlyDetector early;
   private final Decoder decoder;
   private final MergeDispatcher merges;
@@ -166,6 +168,7 @@ public final class ReportNode {
             clock,
             metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, slow, ingest.delivery());
+    lostSites = new LostSites(mesh, fleet::lastSwitchesAt, fleet::keepingUpWithin);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
@@ -194,7 +197,8 @@ public final class ReportNode {
             merges,
             locations,
             watermark,
-            new ExpectedSwitches(mesh, locations, watermark, slow, fleet::keepingUpWithin),
+            new ExpectedSwitches(
+                mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin),
             on.random().split(),
             metrics);
     lastResort =
@@ -272,6 +276,7 @@ public final class ReportNode {
           watermark.isClosing(time.nowMs()),
           inTouch,
           workers.isStarved(now));
+      lostSites.tick(catalog, now);
       time.provenOffsetMs().ifPresent(timeMemory::keep);
       if (time.isWitnessed()) {
         // After a long wait for the time, the peers too have yet to tell what they hold.

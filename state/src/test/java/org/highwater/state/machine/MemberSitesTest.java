@@ -2,14 +2,14 @@ package org.highwater.state.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.Set;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
 import org.highwater.state.message.MemberSite;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.SavedMember;
 import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.Set;
 
 class MemberSitesTest {
   private static final SavedMember WITHOUT_SITE =

@@ -47,7 +47,9 @@ class ConsoleSitesIT extends ConsoleLab {
     browser.awaitText(".figures", summary);
     browser.go("cluster");
     browser.awaitText("table.sites", "nyc");
-    assertThat(browser.texts("table.sites tbody tr")).hasSize(3).allMatch(row -> row.contains(" ms"));
+    assertThat(browser.texts("table.sites tbody tr"))
+        .hasSize(3)
+        .allMatch(row -> row.contains(" ms"));
     browser.screenshotsAtBothWidths("sites");
     assertThat(Run.on(cluster, "status").out())
         .contains("do not contribute to the answers", summary)
