@@ -44,8 +44,6 @@ final class FreeCapacity {
 
   private final Reservations standing;
   private final BudgetLimits limits;
-  private final QueryAllowance usualAllowance;
-  private final QueryAllowance fastLinkAllowance;
   private final boolean distinct;
   private final SwitchLoads added;
 
@@ -61,8 +59,6 @@ final class FreeCapacity {
     this.limits = limits;
     this.distinct = distinct;
     this.added = added;
-    usualAllowance = new QueryAllowance(limits, distinct, standing.queries(), false);
-    fastLinkAllowance = new QueryAllowance(limits, distinct, standing.queries(), true);
     long[] overrun = standing.overrun.toArray();
     storm =
         Budget.COSTED.stream().anyMatch(each -> overrun[each.ordinal()] > limits.reserve(each) / 2);
@@ -177,7 +173,9 @@ final class FreeCapacity {
   }
 
   private QueryAllowance allowanceAt(int place) {
-    return isFastLink(place) ? fastLinkAllowance : usualAllowance;
+    boolean captures =
+        !standing.snapshot.isIdle() && Double.isFinite(standing.snapshot.backlogRecords[place]);
+    return new QueryAllowance(limits, distinct, standing.queries(), isFastLink(place), captures);
   }
 
   private boolean isFastLink(int place) {

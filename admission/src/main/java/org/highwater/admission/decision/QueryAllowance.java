@@ -9,8 +9,8 @@ import org.highwater.core.budget.Budget;
  * is an online knapsack. While fewer queries stand than a cluster is made for, one count may take
  * only a part of what is free, and that part grows to the whole as the plan fills.
  *
- * <p>A sum may take all that is free, except of a fast link's processor. journal/admission-refit.md
- * has the rules and figures that were tried.
+ * <p>A sum may take all that is free, except of the processor of a fast link or a capture.
+ * journal/admission-refit.md has the rules and figures that were tried.
  */
 final class QueryAllowance {
   /** How many standing queries a cluster is made for. */
@@ -53,16 +53,26 @@ final class QueryAllowance {
   /** That count leaves only this part for each one that is still expected. */
   private static final double PART_EACH_BESIDE_LARGE = 0.00025;
 
-  /** The first so many queries may each take all that is free of a processor. */
-  private static final int FEW_QUERIES = 20;
+  /**
+   * The nth query may take this over n² of what is free of such a processor. So the first two may
+   * take all of it, and a few expensive ones among the first twenty cannot.
+   */
+  private static final double FIRST_QUERIES_PART = 4;
 
   private final BudgetLimits limits;
   private final boolean fastLink;
 
+  private final boolean captures;
   private final boolean distinct;
   private final int stillExpected;
 
-  QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries, boolean fastLink) {
+  QueryAllowance(
+      BudgetLimits limits,
+      boolean distinct,
+      int standingQueries,
+      boolean fastLink,
+      boolean captures) {
+    this.captures = captures;
     this.fastLink = fastLink;
     this.limits = limits;
     this.distinct = distinct;
@@ -75,7 +85,7 @@ final class QueryAllowance {
   }
 
   private boolean isFastProcessor(Budget budget) {
-    return fastLink && budget == Budget.PROCESSOR && stillExpected < EXPECTED_QUERIES - FEW_QUERIES;
+    return (fastLink || captures) && budget == Budget.PROCESSOR;
   }
 
   /**
@@ -108,7 +118,9 @@ final class QueryAllowance {
   }
 
   private double evenPart(Budget budget) {
-    return Math.min(1, rule(budget).timesEvenShare() / (expected(budget) + 1));
+    double place = EXPECTED_QUERIES - stillExpected;
+    double ofFirst = isFastProcessor(budget) ? FIRST_QUERIES_PART / (place * place) : 0;
+    return Math.min(1, Math.max(ofFirst, rule(budget).timesEvenShare() / (expected(budget) + 1)));
   }
 
   private double kept(Budget budget) {

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionPolicyTest {
   private static final String SPREADERS =
@@ -419,20 +418,8 @@ class AdmissionPolicyTest {
     assertThat(fill(n -> query(cheap.formatted(n)))).isGreaterThan(400);
   }
 
-  /** They may all come in small packets, so time limits them sooner than shares of packets. */
   @Test
-  void andForOverAHundredBroadSharesOfBytes() {
-    network.carry(200_000);
-    fill(AdmissionPolicyTest::greedy);
-
-    assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isGreaterThan(120);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "T-991: the time kept for floods of small packets refuses most broad shares of bytes",
-      withExceptions = AssertionError.class)
-  void andForHundredsOfThem() {
+  void expensiveCountsLeaveRoomForHundredsOfBroadSharesOfBytes() {
     for (double threshold : new double[] {300, 600, 2_000, 8_000}) {
       network = new TestNetwork().carry(200_000);
 

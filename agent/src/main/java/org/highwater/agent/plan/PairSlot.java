@@ -23,6 +23,11 @@ public record PairSlot(
     double reservedPairs,
     long reservedBytes) {
 
+  /** How many pairs it would report at its envelope, on average. */
+  public double reservedReports() {
+    return reservedPairs * sampling.reportedPart(level);
+  }
+
   /** The cut of a level, on the top 62 bits of a hash. */
   public long cut(int atLevel) {
     return sampling.hashCut(atLevel);

@@ -351,26 +351,33 @@ class InsideEnvelopeTest {
 
   @Test
   void aFloodOfSmallPacketsIsCountedInTimeAsAsked() {
-    assertThat(degradedBySmallPackets(12_000_000)).isEmpty();
+    assertThat(degradedBySmallPackets(12_000_000, "1%")).isEmpty();
     assertThat(admitted).hasSizeGreaterThanOrEqualTo(10);
   }
 
   @Test
+  void aFloodOfSmallPacketsThatComesInHalfASecondIsCountedInTimeAsAsked() {
+    burst = Collections.nCopies(12_000_000, Row.v4(1, 7, 40));
+    burstStep = STEPS - 1;
+    assertThat(degradedBySmallPackets(0, "1%")).isEmpty();
+  }
+
+  /** A flooded switch presumes more only of a share of the whole traffic. */
+  @Test
   @ExpectedToFail(
       value = "S-102: no time is reserved for over 2.5 million packets a second on one thread",
       withExceptions = AssertionError.class)
-  void soIsOneThatComesInHalfASecond() {
+  void sharesOfMatchedBytesAreCountedInTimeThroughAFloodThatComesInHalfASecond() {
     burst = Collections.nCopies(12_000_000, Row.v4(1, 7, 40));
     burstStep = STEPS - 1;
-
-    assertThat(degradedBySmallPackets(0)).isEmpty();
+    assertThat(degradedBySmallPackets(0, "1% OF matched")).isEmpty();
   }
 
-  private List<String> degradedBySmallPackets(int packets) {
+  private List<String> degradedBySmallPackets(int packets, String share) {
     admit(
         1,
         id -> rows(500_000, () -> Row.v4(random.nextLong(100), 7, 1_400)),
-        withOwnFilters("SUM(bytes) > 1% WITHIN 10%"));
+        withOwnFilters("SUM(bytes) > " + share + " WITHIN 10%"));
     takesTime = true;
     return degradedInside(id -> Collections.nCopies(packets, Row.v4(1, 7, 40)), 1);
   }

@@ -33,24 +33,19 @@ final class PairCardinalityEstimator {
 
   void open(PairSlot[] next) {
     slots = next;
-    double reports =
-        Arrays.stream(slots).mapToDouble(PairCardinalityEstimator::reservedReports).sum();
+    double reports = Arrays.stream(slots).mapToDouble(PairSlot::reservedReports).sum();
     double reportsAWord = Math.max(REPORTS_A_WORD, reports / MAX_WORDS);
     firstWord = new int[slots.length + 1];
     widths = new long[slots.length];
     limits = new long[slots.length];
     for (int slot = 0; slot < slots.length; slot++) {
       PairSlot pairs = slots[slot];
-      firstWord[slot + 1] = firstWord[slot] + 1 + (int) (reservedReports(pairs) / reportsAWord);
+      firstWord[slot + 1] = firstWord[slot] + 1 + (int) (pairs.reservedReports() / reportsAWord);
       long finest = pairs.cut(pairs.level()) / bits(slot);
       widths[slot] = Math.max(1, Math.min(finest, (long) (0x1p62 / pairs.reservedPairs())));
       limits[slot] = widths[slot] * bits(slot);
     }
     words = new long[firstWord[slots.length]];
-  }
-
-  private static double reservedReports(PairSlot pairs) {
-    return pairs.reservedPairs() * pairs.sampling().reportedPart(pairs.level());
   }
 
   private int bits(int slot) {

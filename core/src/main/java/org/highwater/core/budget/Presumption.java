@@ -1,0 +1,28 @@
+package org.highwater.core.budget;
+
+/**
+ * What a fast or flooded switch may take for granted about a share's total, before the epoch has
+ * shown it. Promise 5 makes this exception. Switches sample by these rules, and admission prices
+ * them. journal/confining-a-flood.md has the reasons for the figures.
+ */
+public final class Presumption {
+  /** Only a switch that counts more packets an epoch than this may presume: a million a second. */
+  public static final long FAST_PACKETS = 5_000_000;
+
+  /** It presumes the last epoch's total divided by this. */
+  public static final int ONE_IN = 20;
+
+  /** While it is flooded, it presumes the last total before the flood divided by this. */
+  public static final int ONE_IN_FLOOD = 2;
+
+  /** So many records within a second show that a switch is fast, whatever it was before. */
+  public static final long SHOWN_BY_RECORDS = 1_000_000;
+
+  /**
+   * A capture with nothing to presume from goes by a forecast instead, once so many records wait
+   * for it. It would otherwise drop packets, and lose the epoch.
+   */
+  public static final long FORECAST_FROM_WAITING_RECORDS = 250_000;
+
+  private Presumption() {}
+}
