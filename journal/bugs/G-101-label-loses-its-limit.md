@@ -29,5 +29,6 @@ The plan tells switches those versions' least limits where they are lower than t
 
 ## Cost
 
-A least limit that is merely raised also holds for one more window. Admission prices the newest version alone, so for up to five minutes that query can use more than it reserves.
+A least limit that is merely raised also holds for one more window. Admission at first priced the newest version alone, so for up to five minutes that query could use more than it reserved.
+It now holds the lower of the newest limit and the one at which switches count the open epoch (`Reservations.holding`), and assesses a list's change the same way. `FormerLimitTest` fails without that.
 A list that changes in every epoch keeps 60 more versions on each coordinator, at up to 2 MB each.

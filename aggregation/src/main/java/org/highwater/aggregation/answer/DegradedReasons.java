@@ -123,7 +123,8 @@ public final class DegradedReasons {
       case SHORT_OF_COUNTERS_OR_UPLINK ->
           causes.add("a switch's counter or uplink budget was exceeded");
       case TRAFFIC_FELL ->
-          causes.add("a fast link's traffic fell to under a twentieth of the last epoch's");
+          causes.add(
+              "a fast link's traffic fell to under a twentieth of the last epoch's, or in a flood to under half");
       case NONE -> {}
     }
     if (missing > 0 && planned.query().threshold() instanceof Threshold.Share) {

@@ -84,7 +84,7 @@ class PresumedTrafficTest {
             answer ->
                 assertThat(answer.reason())
                     .startsWith(
-                        "a fast link's traffic fell to under a twentieth of the last epoch's:"));
+                        "a fast link's traffic fell to under a twentieth of the last epoch's, or in a flood to under half:"));
   }
 
   private List<Answer> afterAFullEpoch(double... loads) {
