@@ -56,10 +56,20 @@ final class ClockDoubts {
         Math.min(start.excess.behindMs(), end.excess.behindMs()));
   }
 
+  /** The open epoch's records are certain from this time. */
+  long certainFromMs() {
+    return Epochs.startMs(epoch) + start.excess.aheadMs();
+  }
+
+  /** And until just before this one. */
+  long certainUntilMs() {
+    return Epochs.closeMs(epoch) - end.excess.behindMs();
+  }
+
   /** Takes rows of the open epoch, and passes on those that are not in doubt. */
   void sift(RecordBatch batch, int from, int to, SourceCursor.Sink certain) {
-    long firstMs = Epochs.startMs(epoch) + start.excess.aheadMs();
-    long untilMs = Epochs.closeMs(epoch) - end.excess.behindMs();
+    long firstMs = certainFromMs();
+    long untilMs = certainUntilMs();
     int run = from;
     for (int row = any() ? from : to; row < to; row++) {
       if (batch.timeMs[row] < firstMs || batch.timeMs[row] >= untilMs) {

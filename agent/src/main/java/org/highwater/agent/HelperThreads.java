@@ -1,5 +1,9 @@
 package org.highwater.agent;
 
+import org.highwater.agent.gate.GatedEpoch;
+import org.highwater.core.time.Clock;
+import java.util.concurrent.locks.Lock;
+import org.highwater.agent.gate.GateThread;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -30,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * the selections that wait for the switch must fit the counters that it has set aside. A thread
  * whose selection does not fit keeps it in hand, and reads no more until it does.
  *
- * <p>Whoever holds the lock may use the source. Everything else is for the switch's thread.
+ * <p>A capture's batches come from the queue of a {@link GateThread}, once that has been started.
+ * Whoever holds the lock may read the next batch. Everything else is for the switch's thread.
  */
 final class HelperThreads {
   /** With four threads, that is a third of a millisecond of a full link. */
@@ -50,8 +55,8 @@ final class HelperThreads {
   static final class Slot {
     final RecordBatch batch = new RecordBatch();
 
-    /** Null in the slot that the switch reads into by itself. */
-    final @Nullable PreparedBatch prepared;
+    /** Null in the slot that the switch reads into by itself, until there is a gate. */
+    @Nullable PreparedBatch prepared;
 
     /**
      * At least how much later than the first any record is; negative if one is earlier, or no
@@ -153,6 +158,7 @@ final class HelperThreads {
 
   private final RecordSource source;
   private final ReentrantLock lock = new ReentrantLock();
+  private @Nullable GateThread gate;
   private final List<Thread> helpers = new ArrayList<>();
 
   /** The slots that have been read into, by their sequence. */
@@ -206,6 +212,28 @@ final class HelperThreads {
     return !helpers.isEmpty();
   }
 
+  boolean hasGate() {
+    return gate != null;
+  }
+
+  /**
+   * Has a gate read the source from now on. Call it before any helper is started.
+   *
+   * @param random secret
+   */
+  void startGate(Clock clock, Supplier<@Nullable GatedEpoch> openEpoch, SplittableRandom random) {
+    gate = new GateThread(source, clock, openEpoch, random);
+    own.prepared = new PreparedBatch();
+  }
+
+  private void read(Slot slot) {
+    if (gate == null) {
+      source.read(slot.batch);
+    } else {
+      gate.read(slot.batch, requireNonNull(slot.prepared).gated);
+    }
+  }
+
   /**
    * @param counters how many are set aside for selections that wait
    * @param random secret
@@ -250,7 +278,7 @@ final class HelperThreads {
       }
       slot.ready = false;
       try {
-        source.read(slot.batch);
+        read(slot);
       } catch (RuntimeException | Error e) {
         slot.batch.size = 0;
         slot.failure = e;
@@ -302,12 +330,12 @@ final class HelperThreads {
 
   /** False if a helper has filled a slot meanwhile, which must come first. */
   private boolean readAlone() {
-    lock();
+    lock(lock);
     try {
       if (taken < filled) {
         return false;
       }
-      source.read(own.batch);
+      read(own);
       dry = own.batch.size == 0;
       return true;
     } finally {
@@ -323,24 +351,29 @@ final class HelperThreads {
   }
 
   /** It is held for one read, which is less time than it takes to sleep and wake. */
-  private void lock() {
-    while (!lock.tryLock()) {
+  private static void lock(Lock wanted) {
+    while (!wanted.tryLock()) {
       Thread.yield();
     }
   }
 
+  /** Uses the source while no other thread does. */
   private <T> T locked(Supplier<T> use) {
-    lock();
+    return holding(gate == null ? lock : gate.sourceLock, use);
+  }
+
+  private static <T> T holding(Lock wanted, Supplier<T> use) {
+    lock(wanted);
     try {
       return use.get();
     } finally {
-      lock.unlock();
+      wanted.unlock();
     }
   }
 
   /** Only right after {@link #next} gave nothing, when no helper reads. */
   long completeUntilMs(long nowMs) {
-    return source.completeUntilMs(nowMs);
+    return gate == null ? source.completeUntilMs(nowMs) : gate.completeUntilMs();
   }
 
   void skipTo(long unixMs) {
@@ -354,9 +387,9 @@ final class HelperThreads {
   /** Has the source begin again, and gives up what was read ahead. False if it cannot. */
   boolean rewind() {
     boolean rewound =
-        locked(
+        holding(lock,
             () -> {
-              boolean done = source.rewind();
+              boolean done = gate == null ? source.rewind() : gate.rewind();
               if (done) {
                 dry = true;
               }
@@ -396,10 +429,13 @@ final class HelperThreads {
     return locked(source::counters);
   }
 
-  /** Ends the helpers, and closes the source. */
+  /** Ends the helpers and the gate, and closes the source. */
   void close() {
     closed = true;
     helpers.forEach(LockSupport::unpark);
+    if (gate != null) {
+      gate.stop();
+    }
     locked(
         () -> {
           source.close();

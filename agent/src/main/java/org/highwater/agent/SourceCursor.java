@@ -64,9 +64,9 @@ final class SourceCursor {
     return true;
   }
 
-  /** Lets the records from before the start be looked at. */
+  /** Lets the records from before the start be looked at, unless another thread reads them. */
   void showTo(StartupSample startupSample, long nowMs) {
-    row = startupSample.read(batch, row, nowMs);
+    row = source.hasGate() ? row : startupSample.read(batch, row, nowMs);
   }
 
   /** Whether records come as they happen, and none is waiting. */
@@ -93,7 +93,7 @@ final class SourceCursor {
       int from = row;
       row =
           isSurelyWithin(startMs, limitMs)
-                  || areAllWithin(batch.timeMs, row, batch.size, startMs, limitMs)
+                  || batch.areAllWithin(row, batch.size, startMs, limitMs)
               ? batch.size
               : row;
       while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {
@@ -120,16 +120,6 @@ final class SourceCursor {
   private boolean isSurelyWithin(long startMs, long limitMs) {
     long firstMs = batch.timeMs[0];
     return firstMs >= startMs && slot.spreadMs >= 0 && slot.spreadMs < limitMs - firstMs;
-  }
-
-  /** It has no branch on a record, so the compiler vectorizes it. */
-  private static boolean areAllWithin(
-      long[] timesMs, int from, int to, long startMs, long limitMs) {
-    long signs = 0;
-    for (int row = from; row < to; row++) {
-      signs |= (timesMs[row] - startMs) | (limitMs - 1 - timesMs[row]);
-    }
-    return signs >= 0;
   }
 
   private void advanceTo(long unixMs) {

@@ -93,6 +93,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final HelperThreads source;
   private final boolean live;
   private final boolean maySample;
+  private final boolean isCapture;
   private final SplittableRandom random;
   private final Clock clock;
   private final PlanCompiler compiler;
@@ -158,6 +159,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     this.source = new HelperThreads(source);
     live = source.isLive();
     maySample = source.maySample();
+    isCapture = source.queueBytes() > 0;
     this.random = random;
     this.clock = clock;
     clockSteps = new ClockSteps(clock);
@@ -389,9 +391,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (meter.records() > TrafficStats.HELPED_RECORDS) {
       Lanes.demandVectors();
     }
-    if (fast && helpers > 0 && !source.isHelped()) {
-      meter.makeRoomForHelpers();
-      source.startHelpers(helpers, meter::prepare, meter::helperCounters, random.split());
+    if (fast && helpers > 0 && !source.isHelped() && !source.hasGate()) {
+      startThreads();
     }
     meter.observe(
         elapsedMs(),
@@ -401,6 +402,23 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
             meter.ownBacklog(),
             meter.bytes(),
             elapsedMs()));
+  }
+
+  /** A capture gives one of its further cores to the gate, and the others to helpers. */
+  private void startThreads() {
+    meter.makeRoomForHelpers();
+    if (isCapture) {
+      source.startGate(clock, meter::gatedEpoch, random.split());
+      openGate();
+    }
+    source.startHelpers(
+        isCapture ? helpers - 1 : helpers, meter::prepare, meter::helperCounters, random.split());
+  }
+
+  private void openGate() {
+    if (source.hasGate()) {
+      meter.openGate(clockDoubts.certainFromMs(), clockDoubts.certainUntilMs());
+    }
   }
 
   private long opensAtMs() {
@@ -431,6 +449,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     clockDoubts.open(epoch, live ? clusterClock.doubt() : ClusterClock.Excess.NONE);
     backlog.open(plan.get());
     meter.open(epoch, plan.get(), plan.compile(epoch, id));
+    openGate();
     meter.recall(tuningBeforeOpen);
     if (readyMs - Epochs.startMs(epoch) > BEHIND_MS) {
       meter.assumeTrafficContinues();

@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import org.highwater.core.plan.Budgets;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -146,7 +147,8 @@ final class TrafficStatsReporter {
       stats.setSoftware(software);
     }
     stats.setLackingFields(stats.getLackingFields() | source.lackingFields());
-    stats.setRingRecords(source.ringRecords());
+    int queued = helpers > 0 ? Budgets.queuedRecords(source.queueBytes()) : 0;
+    stats.setRingRecords(source.ringRecords() + queued);
     stats.setLongestWaitMs(source.holding().longestWaitMs());
     return uplink.offer(Upstream.newBuilder().setStats(stats.setHelpers(helpers)).build());
   }

@@ -1,5 +1,6 @@
 package org.highwater.traffic;
 
+import org.highwater.core.plan.Budgets;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class CaptureSource implements RecordSource {
   /** The most that a frame takes of a ring, with the kernel's headers. */
   private static final int SLOT_BYTES = 456;
 
+  /** Enough for 200,000 small frames, however many queues the card has. */
+  private static final int RING_BYTES = 56_000_000;
+
   private final String name;
   private final int ringRecords;
   private final Clock clock;
@@ -42,8 +46,8 @@ final class CaptureSource implements RecordSource {
     this.name = name;
     this.clock = clock;
     losses = new CaptureLosses(counters, clock, why -> name + ": " + Capture.advice(why));
-    capture = Capture.open(cards, clock);
-    ringRecords = Capture.RING_BYTES / SLOT_BYTES / cards.size();
+    capture = Capture.open(cards, RING_BYTES, clock);
+    ringRecords = RING_BYTES / SLOT_BYTES / cards.size();
     partialEpoch = Epochs.at(clock.unixMs());
   }
 
@@ -119,6 +123,11 @@ final class CaptureSource implements RecordSource {
   @Override
   public int ringRecords() {
     return ringRecords;
+  }
+
+  @Override
+  public int queueBytes() {
+    return Budgets.INPUT_BUFFER_BYTES - RING_BYTES;
   }
 
   @Override

@@ -52,6 +52,11 @@ public interface RecordSource extends AutoCloseable {
     return 0;
   }
 
+  /** What a capture's rings leave of the input buffer, for a gate's queue; 0 for no gate. */
+  default int queueBytes() {
+    return 0;
+  }
+
   /** A hint that records stamped before this are of no use and may be skipped. */
   default void skipTo(long unixMs) {}
 

@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import java.util.BitSet;
+import java.util.function.Function;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.highwater.core.query.Prefix;
  */
 final class AddressIndex implements FieldIndex {
   private static final int KEY_BITS = Integer.SIZE - 1;
+  private static final long V4 = 0xffff_ffffL;
 
   /** Ordered as signed numbers, for which both halves have their top bit flipped. */
   private record Point(long high, long low) implements Comparable<Point> {
@@ -139,6 +142,60 @@ final class AddressIndex implements FieldIndex {
   @Override
   public int[] edgesOf(int filter) {
     return edges[filter];
+  }
+
+  /**
+   * Forged addresses are spread over all blocks of 16 bits, most of which no filter names. An
+   * example in a block that filters divide is recognized by a prefix.
+   */
+  @Override
+  public List<Likeness> likenessTo(RecordBatch batch, int row, int interval, BitSet others) {
+    boolean v6 = Header.isV6(batch.header[row]);
+    Function<RecordBatch, long[]> highs = each -> source ? each.srcHigh : each.dstHigh;
+    Function<RecordBatch, long[]> lows = each -> source ? each.srcLow : each.dstLow;
+    long high = highs.apply(batch)[row];
+    long low = lows.apply(batch)[row];
+    int end = v6 ? intervals() : v4Intervals;
+    int shift = (v6 ? Long.SIZE : Integer.SIZE) - Character.SIZE;
+    BitSet blocks = blocksOf(others, v6, shift);
+    if (!blocks.get((int) ((v6 ? high : low) >>> shift))) {
+      return List.of(new Likeness.OutsideSet(v6 ? highs : lows, shift, blocks));
+    }
+    for (int length = 0; ; length++) {
+      long highMask = Prefix.highMask(v6, length);
+      long lowMask = Prefix.lowMask(v6, length);
+      Point first = Point.of(high & highMask, low & lowMask);
+      Point last =
+          v6 ? Point.of(high | ~highMask, low | ~lowMask) : Point.of(0, low | (~lowMask & V4));
+      if (beginsBy(interval, first.high, first.low)
+          && (interval + 1 == end || !beginsBy(interval + 1, last.high, last.low))) {
+        return Stream.of(
+                new Likeness.SameBits(highs, highMask, high),
+                new Likeness.SameBits(lows, lowMask, low))
+            .filter(same -> same.mask() != 0)
+            .map(Likeness.class::cast)
+            .toList();
+      }
+    }
+  }
+
+  /** The blocks of one family that any of these intervals reaches into. */
+  private BitSet blocksOf(BitSet some, boolean v6, int shift) {
+    BitSet blocks = new BitSet(Likeness.OutsideSet.VALUES);
+    long[] starts = v6 ? startHighs : startLows;
+    int end = v6 ? intervals() : v4Intervals;
+    for (int at = some.nextSetBit(v6 ? v4Intervals : 0);
+        at >= 0 && at < end;
+        at = some.nextSetBit(at + 1)) {
+      int until = Likeness.OutsideSet.VALUES;
+      if (at + 1 < end) {
+        long next = starts[at + 1] ^ Long.MIN_VALUE;
+        boolean divides = next << -shift != 0 || (v6 && startLows[at + 1] != Long.MIN_VALUE);
+        until = (int) (next >>> shift) + (divides ? 1 : 0);
+      }
+      blocks.set((int) ((starts[at] ^ Long.MIN_VALUE) >>> shift), until);
+    }
+    return blocks;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import java.util.BitSet;
+import org.highwater.core.flow.Header;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,22 @@ public final class Classifier {
   /** The filters' places in the list that it was made from. */
   public IntStream filtersOf(int someClass) {
     return IntStream.of(filtersOfClass.get(someClass));
+  }
+
+  /** A record that all of these recognize has the example's family, and its classes. */
+  public List<Likeness> likenessTo(RecordBatch batch, int row) {
+    List<Likeness> all = new ArrayList<>();
+    all.add(new Likeness.SameBits(each -> each.header, Header.V6, batch.header[row]));
+    int[] numbers = new int[RecordBatch.CAPACITY];
+    int[] rest = new int[RecordBatch.CAPACITY + Lanes.PADDING];
+    for (FieldIndex index : indexes) {
+      if (index != null) {
+        index.lookUp(batch, row, row + 1, numbers, rest);
+        BitSet others = index.unlike(numbers[row], testedFields.length);
+        all.addAll(index.likenessTo(batch, row, numbers[row], others));
+      }
+    }
+    return all;
   }
 
   public void classify(RecordBatch batch, int from, int to, Scratch scratch, Sink sink) {

@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import java.util.BitSet;
+import java.util.List;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -21,6 +23,29 @@ interface FieldIndex {
    * @param rest working space
    */
   void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest);
+
+  /**
+   * What recognizes the records that this field cannot tell from an example.
+   *
+   * @param interval the example's
+   * @param others the intervals in which some filter decides otherwise than there
+   */
+  default List<Likeness> likenessTo(RecordBatch batch, int row, int interval, BitSet others) {
+    return List.of(new Likeness.SameInterval(this, interval));
+  }
+
+  /** The intervals in which any of so many filters decides otherwise than in this one. */
+  default BitSet unlike(int interval, int filters) {
+    BitSet others = new BitSet(intervals());
+    for (int filter = 0; filter < filters; filter++) {
+      int[] edges = edgesOf(filter);
+      // The stretch before the first edge fails, and from there they hold and fail in turn.
+      for (int end = isInside(edges, interval) ? 0 : 1; end <= edges.length; end += 2) {
+        others.set(end == 0 ? 0 : edges[end - 1], end < edges.length ? edges[end] : intervals());
+      }
+    }
+    return others;
+  }
 
   /** The intervals {@code [first, end)}. */
   static long run(int first, int end) {

@@ -79,6 +79,14 @@ final class PortIndex implements FieldIndex {
   }
 
   @Override
+  public List<Likeness> likenessTo(RecordBatch batch, int row, int interval, BitSet others) {
+    BitSet ports = new BitSet(PORTS);
+    others.stream()
+        .forEach(at -> ports.set(starts[at], at + 1 < starts.length ? starts[at + 1] : PORTS));
+    return List.of(new Likeness.OutsideSet(each -> each.header, shift, ports));
+  }
+
+  @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
     long[] headers = batch.header;
     for (int row = from; row < to; row++) {

@@ -1,5 +1,6 @@
 package org.highwater.agent.count;
 
+import org.highwater.agent.gate.GatedRows;
 import org.highwater.agent.count.account.BatchTotals;
 import org.highwater.agent.count.table.SumUpdates;
 import org.highwater.agent.sample.SampledBatch;
@@ -18,6 +19,10 @@ public final class PreparedBatch {
       ThreadLocal.withInitial(PreparedBatch::new);
 
   public final SampledBatch selection = new SampledBatch();
+
+  /** Written by whoever reads the batch from a gate's queue, before it is prepared. */
+  public final GatedRows gated = new GatedRows();
+
   final SumUpdates updates = new SumUpdates();
   final BatchTotals totals = new BatchTotals();
   final FlowSample.Rows flows = new FlowSample.Rows();

@@ -31,6 +31,9 @@ final class EarlyCounter {
   /** The part of an epoch's reports that may be sent at once. The rest is earned over the epoch. */
   private static final double BURST_PART = 0.5;
 
+  /** The slot of its query's sum. */
+  final int sum;
+
   private final long entryId;
   private final int device;
   private final int fieldsRead;
@@ -65,12 +68,14 @@ final class EarlyCounter {
    */
   EarlyCounter(
       PlannedQuery query,
+      int sum,
       EarlySettings settings,
       int entries,
       KeyLayout layout,
       ExtendedKeyFields wideParts,
       int device,
       SplittableRandom random) {
+    this.sum = sum;
     this.settings = settings;
     this.layout = layout;
     this.wideParts = wideParts;
@@ -130,6 +135,28 @@ final class EarlyCounter {
     if (untilSample < 0) {
       add(batch, row, takeSamples() * sampleCredit);
     }
+  }
+
+  /**
+   * The same for a record that has passed a gate, where most others were stopped. The process has
+   * no memory, so the record's own draw can place its first sample. It has one only if the draw is
+   * below its weight over {@link #sampleWeight}, and the gate passes all such records.
+   *
+   * @param draw uniform in [0, 2^63)
+   */
+  void count(RecordBatch batch, int row, long draw) {
+    double uniform = (double) draw * 0x1p-63;
+    if (uniform * sampleWeight <= (double) (countsBytes ? batch.bytes[row] : batch.packets[row])) {
+      double ofOtherRecords = untilSample / sampleWeight;
+      untilSample = -sampleWeight * Math.log1p(-uniform);
+      count(batch, row);
+      untilSample = ofOtherRecords * sampleWeight;
+    }
+  }
+
+  /** One sample is taken for so much weight. It never falls. */
+  double sampleWeight() {
+    return sampleWeight;
   }
 
   private int takeSamples() {

@@ -30,6 +30,7 @@ public final class EarlyMeter {
   private static final int MAX_MESSAGE_BYTES = 4_000;
 
   private static final EarlyCounter[] NONE = {};
+  private static final long[] NO_THRESHOLDS = {};
 
   private final int device;
   private final SplittableRandom random;
@@ -37,6 +38,12 @@ public final class EarlyMeter {
 
   private EarlyCounter[][] ofClass = {};
   private boolean hasFilters;
+  private int sums;
+  private long[] thresholds = NO_THRESHOLDS;
+
+  /** The counters' sample weights, added up, when those thresholds were worked out. */
+  private double weightsOfThresholds;
+
   private List<Long> listIds = List.of();
   private long epoch;
   private int switches;
@@ -63,6 +70,9 @@ public final class EarlyMeter {
     listIds = plan.listIds;
     dueMs = Math.min(dueMs, Epochs.startMs(epoch) + EarlySettings.intervalMs(switches));
     counters.clear();
+    sums = plan.sums.length;
+    thresholds = NO_THRESHOLDS;
+    weightsOfThresholds = 0;
     hasFilters = false;
     ofClass = new EarlyCounter[plan.early.isEmpty() ? 0 : plan.classes][];
     Arrays.fill(ofClass, NONE);
@@ -92,6 +102,7 @@ public final class EarlyMeter {
     EarlyCounter counter =
         new EarlyCounter(
             slot.query(),
+            at,
             slot.settings(),
             entries,
             sum.key(),
@@ -116,21 +127,54 @@ public final class EarlyMeter {
     counters.forEach(counter -> counter.setInputSampling(sampling));
   }
 
-  /** Counts rows {@code [from, to)}, which have been classified. */
-  public void count(RecordBatch batch, int from, int to, SampledBatch classified) {
+  /**
+   * By sum: a sampling threshold that passes every record which its early notices sample. It is
+   * empty if there are none. The array never changes, and is replaced when a threshold has risen.
+   */
+  public long[] thresholds() {
+    double weights = 0;
+    for (int i = 0; i < counters.size(); i++) {
+      weights += counters.get(i).sampleWeight();
+    }
+    if (weights != weightsOfThresholds) {
+      weightsOfThresholds = weights;
+      long[] lowest = new long[sums];
+      Arrays.fill(lowest, Long.MAX_VALUE);
+      for (EarlyCounter counter : counters) {
+        lowest[counter.sum] = Math.min(lowest[counter.sum], (long) counter.sampleWeight());
+      }
+      thresholds = lowest;
+    }
+    return thresholds;
+  }
+
+  /**
+   * Counts rows {@code [from, to)}, which have been classified.
+   *
+   * @param draws by row, with which they passed a gate; or null. Sampled input has no gate
+   */
+  public void count(RecordBatch batch, int from, int to, SampledBatch classified, long @Nullable [] draws) {
     if (!isOn()) {
       return;
     }
     for (EarlyCounter unfiltered : ofClass[ofClass.length - 1]) {
       for (int row = from; row < to; row++) {
-        unfiltered.count(batch, row);
+        count(unfiltered, batch, row, draws);
       }
     }
     for (int i = 0; hasFilters && i < classified.hitCount; i++) {
       int hit = classified.hits[i];
       for (EarlyCounter counter : ofClass[hit >>> 8]) {
-        counter.count(batch, hit & 0xff);
+        count(counter, batch, hit & 0xff, draws);
       }
+    }
+  }
+
+  private static void count(EarlyCounter counter, RecordBatch batch, int row, long @Nullable [] draws) {
+    if (draws == null) {
+      counter.count(batch, row);
+    } else {
+      counter.count(batch, row, draws[row]);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.agent.lanes;
 
+import org.highwater.core.flow.Header;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -61,6 +62,14 @@ public final class Lanes {
    */
   public static int keepNonNegative(int[] items, int from, int to, int[] out) {
     return keep(items, from, to, 0, -1, 0, out, 0);
+  }
+
+  /** Lists the rows of IPv6 among {@code [from, to)}, and returns their count. */
+  public static int listV6(long[] headers, int from, int to, int[] rows) {
+    for (int row = from; row < to; row++) {
+      rows[row] = (Header.family(headers[row]) - 1) | row;
+    }
+    return keepNonNegative(rows, from, to, rows);
   }
 
   /**

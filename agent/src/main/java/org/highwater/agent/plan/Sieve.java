@@ -49,12 +49,13 @@ public final class Sieve {
       tests[place] = testOfSlot[lists.slots()[place]];
     }
     guards = leastCuts(0, 0, fieldBits);
-    leastCuts = new int[classes];
+    leastCuts = new int[classes + 1];
     int longest = 0;
     for (int at = 0; at < classes; at++) {
       leastCuts[at] = leastCuts(starts[at], starts[at + 1], fieldBits);
       longest = Math.max(longest, starts[at + 1] - starts[at]);
     }
+    leastCuts[classes] = leastCuts(starts[classes], starts[classes + 1], fieldBits);
     longestList = longest;
     unfiltered =
         Arrays.stream(tests, starts[classes], starts[classes + 1])
@@ -71,6 +72,16 @@ public final class Sieve {
    */
   public static int test(int slot, int shift, int cut) {
     return cut | slot << 8 | shift;
+  }
+
+  /** The top bit of each field. */
+  public int guards() {
+    return guards;
+  }
+
+  /** In each field, the lowest cut of a class. The last class is that of all records. */
+  public int leastCutsOf(int someClass) {
+    return leastCuts[someClass];
   }
 
   /** A field that none of the tests reads has its top bit set, which no level reaches. */

@@ -1,5 +1,6 @@
 package org.highwater.agent.sample;
 
+import org.jspecify.annotations.Nullable;
 import java.util.SplittableRandom;
 import org.highwater.agent.classify.Classifier;
 import org.highwater.core.flow.RecordBatch;
@@ -10,12 +11,13 @@ import org.highwater.core.flow.RecordBatch;
  */
 public final class BatchSampler {
   /** A thread's working space, which holds nothing between calls. */
-  private record Stages(Classifier.Scratch classes, ThresholdSampler sums, PairHashSampler pairs) {}
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Stages(Classifier.Scratch classes, ThresholdSampler sums, PairHashSampler pairs, long[] draws) {}
 
   private static final ThreadLocal<Stages> STAGES =
       ThreadLocal.withInitial(
           () ->
-              new Stages(new Classifier.Scratch(), new ThresholdSampler(), new PairHashSampler()));
+              new Stages(new Classifier.Scratch(), new ThresholdSampler(), new PairHashSampler(), new long[RecordBatch.CAPACITY]));
 
   private final SplittableRandom random;
 
@@ -27,11 +29,18 @@ public final class BatchSampler {
   }
 
   public void select(RecordBatch batch, int from, int to, SamplingRules rules, SampledBatch into) {
+    select(batch, from, to, null, rules, into);
+  }
+
+  /**
+   * @param drawn by row, the draws with which the records passed a gate; null to make new ones
+   */
+  public void select(RecordBatch batch, int from, int to, long @Nullable [] drawn, SamplingRules rules, SampledBatch into) {
     into.clear(rules);
     Stages stages = STAGES.get();
     rules.compiled.classifier.classify(batch, from, to, stages.classes, into.hitSink);
     if (!rules.cached && rules.compiled.sums.length > 0) {
-      stages.sums.select(batch, from, to, random.nextLong(), into);
+      stages.sums.select(batch, from, to, drawn == null ? draw(from, to, stages) : drawn, into);
     }
     if (rules.compiled.pairs.length > 0) {
       stages.pairs.select(batch, from, to, into);
@@ -43,6 +52,11 @@ public final class BatchSampler {
     into.clear(rules);
     Stages stages = STAGES.get();
     rules.compiled.classifier.classify(flows, 0, flows.size, stages.classes, into.hitSink);
-    stages.sums.select(flows, 0, flows.size, random.nextLong(), into);
+    stages.sums.select(flows, 0, flows.size, draw(0, flows.size, stages), into);
+  }
+
+  private long[] draw(int from, int to, Stages stages) {
+    Draws.drawAll(random.nextLong(), 0, from, to, stages.draws);
+    return stages.draws;
   }
 }

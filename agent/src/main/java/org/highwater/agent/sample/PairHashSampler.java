@@ -49,20 +49,7 @@ public final class PairHashSampler {
   void select(RecordBatch batch, int from, int to, SampledBatch into) {
     SamplingRules rules = requireNonNull(into.rules);
     PairShapes shapes = rules.shapes;
-    Arrays.fill(levels, 0);
-    int v6 = shapes.hashed.length == 0 ? 0 : listV6(batch.header, from, to, v6Rows);
-    for (int shape = 0; shape < shapes.hashed.length; shape++) {
-      KeyLayout pair = shapes.hashed[shape];
-      long[] hashes = hashesOfShape[shape];
-      long[] secrets = shapes.hashedForWindows[shape] ? rules.windowSecrets : rules.secrets;
-      putV4Terms(pair.v4Mask, batch, from, to, secrets, hashes);
-      putV6Terms(pair, batch, v6Rows, v6, secrets, hashes);
-      if (pair.headerMask != Header.V6) {
-        addHeaderTerms(pair.headerMask, batch.header, from, to, secrets, hashes);
-      }
-      scrambleAll(secrets[ADDEND], from, to, hashes);
-      addLevels(hashes, Byte.SIZE * shape, from, to, levels);
-    }
+    levels(batch, from, to, rules);
     candidates.size = 0;
     shapes.sieve.siftAll(levels, from, to, spare, candidates);
     shapes.sieve.siftHits(levels, into.hits, into.hitCount, spare, candidates);
@@ -70,11 +57,44 @@ public final class PairHashSampler {
     into.pairCount = pick(batch, rules, into.pairs, into.hashes);
   }
 
-  private static int listV6(long[] headers, int from, int to, int[] rows) {
-    for (int row = from; row < to; row++) {
-      rows[row] = (Header.family(headers[row]) - 1) | row;
+  /** Hashes the most used shapes, and returns the records' levels by row, until the next call. */
+  int[] levels(RecordBatch batch, int from, int to, SamplingRules rules) {
+    PairShapes shapes = rules.shapes;
+    Arrays.fill(levels, 0);
+    int v6 = shapes.hashed.length == 0 ? 0 : Lanes.listV6(batch.header, from, to, v6Rows);
+    for (int shape = 0; shape < shapes.hashed.length; shape++) {
+      long[] secrets = shapes.hashedForWindows[shape] ? rules.windowSecrets : rules.secrets;
+      putHashes(shapes.hashed[shape], batch, from, to, v6, secrets, hashesOfShape[shape]);
+      addLevels(hashesOfShape[shape], Byte.SIZE * shape, from, to, levels);
     }
-    return Lanes.keepNonNegative(rows, from, to, rows);
+    return levels;
+  }
+
+  /** Writes one count's hash for each record of one family, and anything for the others. */
+  void hashFamily(int slot, boolean v6, RecordBatch batch, SamplingRules rules, long[] hashes) {
+    KeyLayout pair = rules.compiled.pairs[slot].pair();
+    if (pair.isWide()) {
+      for (int row = 0; row < batch.size; row++) {
+        hashes[row] = hash(slot, batch, row, rules);
+      }
+      return;
+    }
+    int listed = v6 ? Lanes.listV6(batch.header, 0, batch.size, v6Rows) : 0;
+    long[] secrets = rules.compiled.pairsOfWindows[slot] ? rules.windowSecrets : rules.secrets;
+    putHashes(pair, batch, 0, batch.size, listed, secrets, hashes);
+  }
+
+  /**
+   * @param v6 how many rows {@link #v6Rows} lists
+   */
+  private void putHashes(
+      KeyLayout pair, RecordBatch batch, int from, int to, int v6, long[] secrets, long[] hashes) {
+    putV4Terms(pair.v4Mask, batch, from, to, secrets, hashes);
+    putV6Terms(pair, batch, v6Rows, v6, secrets, hashes);
+    if (pair.headerMask != Header.V6) {
+      addHeaderTerms(pair.headerMask, batch.header, from, to, secrets, hashes);
+    }
+    scrambleAll(secrets[ADDEND], from, to, hashes);
   }
 
   private static void putV4Terms(

@@ -63,6 +63,18 @@ public final class SamplingRules {
         device, compiled, thresholds, shapes.withCuts(cuts), secrets, windowSecrets, cached);
   }
 
+  /** Whether these sample all that the later rules of the same epoch do, given the same draws. */
+  public boolean includes(SamplingRules later) {
+    boolean includes = holdUnder(later);
+    for (int slot = 0; includes && slot < compiled.sums.length; slot++) {
+      includes = thresholds.of(slot) <= later.thresholds.of(slot);
+    }
+    for (int slot = 0; includes && slot < compiled.pairs.length; slot++) {
+      includes = shapes.cuts[slot] >= later.shapes.cuts[slot];
+    }
+    return includes;
+  }
+
   /**
    * Whether a selection by these is right under the later ones too. Lower sampling thresholds and
    * higher cuts only cost time.

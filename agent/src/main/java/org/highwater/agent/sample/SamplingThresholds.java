@@ -66,6 +66,15 @@ public final class SamplingThresholds {
     return Arrays.equals(next, thresholds) ? this : new SamplingThresholds(compiled, next);
   }
 
+  /** The same, but each no higher than the limit of its slot. No limits change nothing. */
+  public SamplingThresholds atMost(long[] limits) {
+    long[] next = thresholds.clone();
+    for (int slot = 0; slot < limits.length; slot++) {
+      next[slot] = Math.min(next[slot], limits[slot]);
+    }
+    return Arrays.equals(next, thresholds) ? this : new SamplingThresholds(compiled, next);
+  }
+
   public long of(int slot) {
     return thresholds[slot];
   }

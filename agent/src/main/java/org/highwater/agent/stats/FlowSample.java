@@ -31,6 +31,10 @@ public final class FlowSample {
   /** Keeps the sample useful if traffic falls steeply. Chosen by judgement. */
   private static final int MAX_THINNING = 32;
 
+  /** A thread's working space, which holds nothing between calls. */
+  private static final ThreadLocal<int[]> SPARE =
+      ThreadLocal.withInitial(() -> new int[RecordBatch.CAPACITY]);
+
   private static final int WORDS = TrafficStatsCodec.FLOW_WORDS;
 
   /**
@@ -62,6 +66,10 @@ public final class FlowSample {
         any += batch.header[row];
       }
       return any;
+    }
+
+    public void clear() {
+      count = 0;
     }
 
     public int counters() {
@@ -133,7 +141,11 @@ public final class FlowSample {
     Arrays.fill(rows, by.start());
     addHashes(batch.srcHigh, batch.srcLow, by.seedA | 1, from, to, rows);
     addHashes(batch.dstHigh, batch.dstLow, by.seedB | 1, from, to, rows);
-    markThinned(batch.header, by.headerSecret(), by.mask, from, to, rows);
+    int[] ofFlows = SPARE.get();
+    addHeaderHashes(batch.header, by.headerSecret(), rows, from, to, ofFlows);
+    markThinned(by.mask, from, to, ofFlows);
+    markThinned(by.mask, from, to, rows);
+    listRows(ofFlows, from, to, rows);
     into.count = Lanes.keepNonNegative(rows, from, to, rows);
     into.thinning = by;
   }
@@ -154,14 +166,23 @@ public final class FlowSample {
     return -(((sum ^ sum >>> 16) * 0x9e3779b1) >>> 24 & mask);
   }
 
-  /**
-   * Replaces each sum with its row, or with a negative number if its pair and flow are left out.
-   */
-  private static void markThinned(
-      long[] headers, long secret, int mask, int from, int to, int[] sums) {
+  private static void addHeaderHashes(
+      long[] headers, long secret, int[] ofPairs, int from, int to, int[] ofFlows) {
     for (int row = from; row < to; row++) {
-      int pair = sums[row];
-      sums[row] = (leftOut(pair, mask) & leftOut(pair + hash(headers[row], secret), mask)) | row;
+      ofFlows[row] = ofPairs[row] + hash(headers[row], secret);
+    }
+  }
+
+  private static void markThinned(int mask, int from, int to, int[] sums) {
+    for (int row = from; row < to; row++) {
+      sums[row] = leftOut(sums[row], mask);
+    }
+  }
+
+  /** Replaces each pair's mark with its row, or with a negative number if its flow is out too. */
+  private static void listRows(int[] ofFlows, int from, int to, int[] ofPairs) {
+    for (int row = from; row < to; row++) {
+      ofPairs[row] = (ofPairs[row] & ofFlows[row]) | row;
     }
   }
 

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * LargeRecordSample} beside it.
  */
 public final class RecordSample {
-  private final SplittableRandom random;
-
   /** Its own, so that the sizes of records do not change what else a seeded switch draws. */
   private final SplittableRandom priorities = new SplittableRandom(0);
 
@@ -23,10 +21,6 @@ public final class RecordSample {
   private long seen;
   private long next;
   private double weight;
-
-  public RecordSample(SplittableRandom random) {
-    this.random = random;
-  }
 
   public void open(long recordsLastEpoch, long packetsLastEpoch, int switches) {
     capacity = Budgets.sampleSize(recordsLastEpoch, switches);
@@ -50,7 +44,7 @@ public final class RecordSample {
     return 2 * capacity + (large == null ? 0 : large.counters());
   }
 
-  public void offer(RecordBatch batch, int from, int to) {
+  public void offer(RecordBatch batch, int from, int to, SplittableRandom random) {
     if (large != null) {
       large.offer(batch, from, to);
     }

@@ -19,7 +19,8 @@ public final class StartupSample {
   private final RecordSource source;
   private final TrafficForecast forecast;
   private final AbsentRouting absent = new AbsentRouting();
-  private final RecordSample sample;
+  private final SplittableRandom random;
+  private final RecordSample sample = new RecordSample();
   private final FlowSample flows;
   private final StatsMessage.Builder totals;
   private final long sinceMs;
@@ -36,7 +37,7 @@ public final class StartupSample {
     this.sinceMs = sinceMs;
     untilMs = sinceMs;
     totals = StatsMessage.newBuilder().setEpoch(Epochs.at(sinceMs));
-    sample = new RecordSample(random);
+    this.random = random;
     flows = new FlowSample(random);
     sample.open(0, 0, switches);
     flows.open(switches);
@@ -70,7 +71,7 @@ public final class StartupSample {
   private void take(RecordBatch batch, int row) {
     untilMs = batch.timeMs[row];
     forecast.sawRecord(untilMs);
-    sample.offer(batch, row, row + 1);
+    sample.offer(batch, row, row + 1, random);
     flows.offer(batch, row, row + 1);
     absent.note(batch, row, row + 1);
     totals

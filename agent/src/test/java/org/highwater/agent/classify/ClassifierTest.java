@@ -1,5 +1,6 @@
 package org.highwater.agent.classify;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -211,6 +212,69 @@ class ClassifierTest {
         assertThat(found.get(row)).isEqualTo(expected);
       }
     }
+  }
+
+  @Test
+  void aRecordThatIsRecognizedAsLikeAnExampleMatchesTheSameFilters() {
+    int recognized = 0;
+    for (int trial = 0; trial < 300; trial++) {
+      Map<Prefix, String> entries = new HashMap<>();
+      IntStream.range(0, 5).forEach(n -> entries.put(prefix(), "label" + random.nextInt(5)));
+      List<Filter> filters = Stream.generate(this::wideFilter).limit(1 + trial % 12).toList();
+      List<Filter> narrow = filters.stream().map(this::onOneField).toList();
+      Classifier classifier =
+          new Classifier(trial % 2 == 0 ? filters : narrow, Map.of("list", PrefixList.of(entries)));
+      RecordBatch batch = variantsOfOneRecord();
+      List<BitSet> found = classify(classifier, batch);
+      long[] marks = new long[batch.size];
+
+      classifier.likenessTo(batch, 0).forEach(each -> each.markOthers(batch, marks));
+
+      assertThat(marks[0]).as("the example itself").isNotNegative();
+      for (int row = 1; row < batch.size; row++) {
+        if (marks[row] >= 0) {
+          assertThat(found.get(row)).isEqualTo(found.getFirst());
+          recognized++;
+        }
+      }
+    }
+    assertThat(recognized).isGreaterThan(300 * RecordBatch.CAPACITY / 2);
+  }
+
+  private Filter onOneField(Filter filter) {
+    return random.nextBoolean()
+        ? new Filter(List.of(prefix()), List.of(), List.of(), List.of(), List.of(), 0, 0)
+        : new Filter(List.of(), List.of(), List.of(), filter.dstPort(), filter.proto(), 0, 0);
+  }
+
+  /** Each differs from the first in one field. */
+  private RecordBatch variantsOfOneRecord() {
+    RecordBatch batch = new RecordBatch();
+    long[] first = new long[10];
+    Arrays.setAll(first, this::fieldValue);
+    while (!batch.isFull()) {
+      long[] own = first.clone();
+      int field = random.nextInt(own.length);
+      own[field] = batch.size == 0 ? own[field] : fieldValue(field);
+      boolean v6 = own[4] == 1;
+      long high = v6 ? -1 : 0;
+      long low = v6 ? -1 : 0xffff_ffffL;
+      long header = Header.of(v6, (int) own[5], (int) own[6], (int) own[7], (int) own[8]);
+      batch.add(0, own[0] & high, own[1] & low, own[2] & high, own[3] & low, header, 1, 1);
+      batch.setLastInIf(own[9]);
+    }
+    return batch;
+  }
+
+  private long fieldValue(int field) {
+    return switch (field) {
+      case 4 -> random.nextInt(2);
+      case 5, 6 -> small(65_535);
+      case 7 -> small(255);
+      case 8 -> random.nextInt(512);
+      case 9 -> anInterface();
+      default -> word();
+    };
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.highwater.cli.node;
 
+import org.highwater.core.plan.Budgets;
 import java.io.Console;
 import java.io.IOException;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class CaptureCommand implements Callable<Integer> {
     if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent()) {
       throw new CommandException(ExitCode.USAGE, "pcapng is not text; send it to a pipe or a file");
     }
-    try (Capture capture = Capture.open(cards, Clock.SYSTEM)) {
+    try (Capture capture = Capture.open(cards, Budgets.INPUT_BUFFER_BYTES, Clock.SYSTEM)) {
       PcapngWriter writer = new PcapngWriter(System.out, cards);
       while (!System.out.checkError()) {
         capture.poll(writer);

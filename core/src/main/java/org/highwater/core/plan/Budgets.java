@@ -19,6 +19,12 @@ public final class Budgets {
    */
   public static final int HELPER_COUNTERS = 2_048;
 
+  /** A capture's rings and the queue behind its gate, together. A requirement of the product. */
+  public static final int INPUT_BUFFER_BYTES = 64_000_000;
+
+  /** What a packet takes in that queue, if a sixth of the packets are IPv6. */
+  private static final int QUEUED_RECORD_BYTES = 22;
+
   /**
    * The most measurements that may stand. Their own state and their filters' then takes about half
    * of the counters, and nothing that a switch can do frees any of that.
@@ -97,6 +103,11 @@ public final class Budgets {
   private static final int MAX_FLEET_SAMPLING_PAIRS = 100;
 
   private Budgets() {}
+
+  /** Returns how many packets that have passed the gate fit a queue of this size. */
+  public static int queuedRecords(int queueBytes) {
+    return queueBytes / QUEUED_RECORD_BYTES;
+  }
 
   /**
    * Returns the most words that a report is decoded into.

@@ -114,6 +114,7 @@ public final class CoverageStudy {
   private static final class SamplingSwitch {
     private final int id;
     private final RecordSample sample;
+    private final SplittableRandom random;
     private final FlowSample flows;
     private final TrafficForecast forecast = new TrafficForecast();
     private long records;
@@ -125,7 +126,8 @@ public final class CoverageStudy {
 
     SamplingSwitch(int id, SplittableRandom random) {
       this.id = id;
-      sample = new RecordSample(random);
+      this.random = random;
+ sample = new RecordSample();
       flows = new FlowSample(random);
     }
 
@@ -139,7 +141,7 @@ public final class CoverageStudy {
       RecordBatch batch = new RecordBatch();
       for (source.read(batch); batch.size > 0; source.read(batch)) {
         forecast.sawRecord(batch.timeMs[0]);
-        sample.offer(batch, 0, batch.size);
+        sample.offer(batch, 0, batch.size, random);
         flows.offer(batch, 0, batch.size);
         records += batch.size;
         for (int row = 0; row < batch.size; row++) {

@@ -1,5 +1,6 @@
 package org.highwater.lab.micro;
 
+import java.util.function.Consumer;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ final class StandInCoordinator implements Connection, Connection.Dialer {
   private @Nullable Listener listener;
   private StatsMessage stats = StatsMessage.getDefaultInstance();
   private @Nullable Tuning due;
+  private Consumer<byte[]> onFrame = unused -> {};
   private long spokeMs;
   private long frames;
   private final FrameFragments fragments = new FrameFragments();
@@ -66,6 +68,11 @@ final class StandInCoordinator implements Connection, Connection.Dialer {
         new SplittableRandom());
   }
 
+  /** Shows each frame of reports that the switch sends. */
+  void showFramesTo(Consumer<byte[]> reader) {
+    onFrame = reader;
+  }
+
   /** The latest that the switch has sent of a whole epoch. */
   StatsMessage stats() {
     return stats;
@@ -81,7 +88,10 @@ final class StandInCoordinator implements Connection, Connection.Dialer {
   public void send(byte[] message) {
     byte[] whole = fragments.reassemble(message);
     if (whole == null || Messages.isFrame(whole)) {
-      frames += whole == null ? 0 : 1;
+      if (whole != null) {
+        frames++;
+        onFrame.accept(whole);
+      }
       return;
     }
     Upstream upstream = Messages.parseControl(message, Upstream.parser());

@@ -68,19 +68,24 @@ final class StoredEpoch implements RecordSource {
     return packets;
   }
 
-  @Override
-  public void read(RecordBatch batch) {
+  /** The time of the next batch. */
+  long nextMs() {
     if (chunks.get(chunk).getAtIndex(JAVA_LONG, place) == 0) {
       chunk = (chunk + 1) % chunks.size();
       epoch += chunk == 0 ? 1 : 0;
       place = 0;
     }
+    return Epochs.startMs(epoch) + (chunks.get(chunk).getAtIndex(JAVA_LONG, place) >>> 32);
+  }
+
+  @Override
+  public void read(RecordBatch batch) {
+    Arrays.fill(batch.timeMs, nextMs());
     long head = chunks.get(chunk).getAtIndex(JAVA_LONG, place++);
     int end = (int) head >>> 16;
     MemorySegment.copy(chunks.get(chunk), JAVA_LONG, Long.BYTES * place, words, 0, end);
     place += end;
     batch.size = (int) head & 0xffff;
-    Arrays.fill(batch.timeMs, Epochs.startMs(epoch) + (head >>> 32));
     Arrays.fill(batch.srcHigh, 0);
     Arrays.fill(batch.dstHigh, 0);
     System.arraycopy(words, 0, batch.header, 0, ROWS);

@@ -1,5 +1,6 @@
 package org.highwater.lab.accuracy;
 
+import java.util.function.BiConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -139,6 +140,20 @@ final class Pipeline {
       long backlogBytes,
       SplittableRandom random,
       long seed) {
+    return run(plan, planOfSwitch, traffic, backlogBytes, random, seed, null);
+  }
+
+  /**
+   * @param feeder measures each step's rows; null for the usual ways
+   */
+  static Result run(
+      Plan plan,
+      IntFunction<Plan> planOfSwitch,
+      List<List<Row>> traffic,
+      long backlogBytes,
+      SplittableRandom random,
+      long seed,
+      BiConsumer<Meter, List<Row>> feeder) {
     PlanCompiler compiler = new PlanCompiler();
     DeviceSet all = DeviceSet.parse("0-" + (plan.switches() - 1));
     LocalMerge held =
@@ -167,7 +182,11 @@ final class Pipeline {
         if (id == THREADED_SWITCH && step == 2) {
           meters.get(id).makeRoomForHelpers();
         }
-        measure(meters.get(id), due, id % 2 == 1 ? helper : null);
+        if (feeder == null) {
+          measure(meters.get(id), due, id % 2 == 1 ? helper : null);
+        } else {
+          feeder.accept(meters.get(id), due);
+        }
         int device = id;
         Optional.ofNullable(meters.get(id).progress(elapsedMs - 300))
             .ifPresent(told -> tuner.hearSwitch(device, told));

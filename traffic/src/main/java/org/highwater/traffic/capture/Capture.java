@@ -29,10 +29,7 @@ import org.highwater.traffic.live.CaptureLosses;
  * each look once the watermark has passed that. journal/own-capture.md has the reasons.
  */
 public final class Capture implements AutoCloseable {
-  /** All of its rings together. The contract allows a switch so much. */
-  public static final int RING_BYTES = 64_000_000;
-
-  /** Each card's rings still get about 4 MB. */
+  /** Each card's rings still get over 3 MB. */
   private static final int MOST_CARDS = 16;
 
   /** A drop is placed to within this time. */
@@ -72,13 +69,14 @@ public final class Capture implements AutoCloseable {
   /**
    * Begins to capture.
    *
+   * @param ringBytes of all its rings together
    * @throws IllegalArgumentException with the line for the operator, if it cannot work as it is set
    *     up
    * @throws IOException if a card is not there
    */
-  public static Capture open(List<String> names, Clock clock) throws IOException {
+  public static Capture open(List<String> names, int ringBytes, Clock clock) throws IOException {
     checkNames(names);
-    Capture capture = new Capture(names, clock);
+    Capture capture = new Capture(names, ringBytes, clock);
     try {
       capture.begin();
       return capture;
@@ -106,11 +104,11 @@ public final class Capture implements AutoCloseable {
     }
   }
 
-  private Capture(List<String> names, Clock clock) throws IOException {
+  private Capture(List<String> names, int ringBytes, Clock clock) throws IOException {
     this.clock = clock;
     clockSteps = new ClockSteps(clock);
     states = new CardStates();
-    cards = names.stream().map(name -> new Card(name, RING_BYTES / names.size())).toList();
+    cards = names.stream().map(name -> new Card(name, ringBytes / names.size())).toList();
   }
 
   private void begin() throws IOException {

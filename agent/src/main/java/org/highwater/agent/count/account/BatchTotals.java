@@ -22,6 +22,11 @@ public final class BatchTotals {
     singlePackets = packetBits == 1 && packets == records;
   }
 
+  /** Whether every record's bytes and packets fit so many bits. */
+  public boolean hasWeightsOfAtMost(int bits) {
+    return weightBits >>> bits == 0;
+  }
+
   private static long add(long[] column, int from, int to) {
     long sum = 0;
     for (int row = from; row < to; row++) {
