@@ -65,6 +65,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** A switch that opens an epoch this late will read much of it before any tuning comes. */
   private static final int BEHIND_MS = 1_000;
 
+  /** A capture's pace is judged by so many records, which fill an eighth of its rings at most. */
+  private static final int BURST_RECORDS = 15_000;
+
   /** Three seconds of the uplink. A full epoch's reports still fit in memory beside them. */
   private static final int LISTENER_BACKLOG_BYTES = 3 * Budgets.UPLINK_BYTES_PER_SECOND;
 
@@ -131,6 +134,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private long observedMs;
   private long restUntilMs;
   private long batchBeganNanos;
+  private int burstRecords;
+  private long burstBeganMs;
 
   /** A live source's epochs up to this one were touched by a step of the clock. */
   private long steppedEpoch = Long.MIN_VALUE;
@@ -375,6 +380,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter.spend(nowNanos - batchBeganNanos, elapsedMs());
     batchBeganNanos = nowNanos;
     uplink.setAside(meter.queuedBytes());
+    startGateAtBurst(to - from);
     if (cursor.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();
     }
@@ -391,8 +397,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (meter.records() > TrafficStats.HELPED_RECORDS) {
       Lanes.demandVectors();
     }
-    if (fast && helpers > 0 && !source.isHelped() && !source.hasGate()) {
-      startThreads();
+    if (fast) {
+      startGate();
+    }
+    if (fast && helpers > 0 && !source.isHelped()) {
+      meter.makeRoomForHelpers();
+      source.startHelpers(helpers, meter::prepare, meter::helperCounters, random.split());
     }
     meter.observe(
         elapsedMs(),
@@ -404,15 +414,30 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
             elapsedMs()));
   }
 
-  /** A capture gives one of its further cores to the gate, and the others to helpers. */
-  private void startThreads() {
-    meter.makeRoomForHelpers();
-    if (isCapture) {
+  /**
+   * A capture's rings would overflow before the epoch's totals showed that its link is fast. So the
+   * gate, which takes no counters, starts at the first burst.
+   */
+  private void startGateAtBurst(int records) {
+    burstRecords += records;
+    if (burstRecords >= BURST_RECORDS) {
+      long lastedMs = cursor.readUntilMs() - burstBeganMs;
+      if (lastedMs * TrafficStats.HELPED_RECORDS < (long) BURST_RECORDS * Epochs.LENGTH_MS) {
+        startGate();
+      }
+      burstRecords = 0;
+      burstBeganMs = cursor.readUntilMs();
+    }
+  }
+
+  /** It takes the place of one helper. */
+  private void startGate() {
+    if (isCapture && helpers > 0 && !source.hasGate()) {
+      helpers--;
       source.startGate(clock, meter::gatedEpoch, random.split());
       openGate();
+      Lanes.demandVectors();
     }
-    source.startHelpers(
-        isCapture ? helpers - 1 : helpers, meter::prepare, meter::helperCounters, random.split());
   }
 
   private void openGate() {
