@@ -1,9 +1,5 @@
 package org.highwater.agent;
 
-import org.highwater.agent.gate.GatedEpoch;
-import org.highwater.core.time.Clock;
-import java.util.concurrent.locks.Lock;
-import org.highwater.agent.gate.GateThread;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,13 +9,17 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.highwater.agent.count.PreparedBatch;
+import org.highwater.agent.gate.GateThread;
+import org.highwater.agent.gate.GatedEpoch;
 import org.highwater.agent.sample.BatchSampler;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Clock;
 import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.jspecify.annotations.Nullable;
@@ -387,7 +387,8 @@ final class HelperThreads {
   /** Has the source begin again, and gives up what was read ahead. False if it cannot. */
   boolean rewind() {
     boolean rewound =
-        holding(lock,
+        holding(
+            lock,
             () -> {
               boolean done = gate == null ? source.rewind() : gate.rewind();
               if (done) {

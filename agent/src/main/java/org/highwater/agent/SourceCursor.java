@@ -92,8 +92,7 @@ final class SourceCursor {
       }
       int from = row;
       row =
-          isSurelyWithin(startMs, limitMs)
-                  || batch.areAllWithin(row, batch.size, startMs, limitMs)
+          isSurelyWithin(startMs, limitMs) || batch.areAllWithin(row, batch.size, startMs, limitMs)
               ? batch.size
               : row;
       while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {

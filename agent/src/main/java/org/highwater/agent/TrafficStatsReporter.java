@@ -1,6 +1,5 @@
 package org.highwater.agent;
 
-import org.highwater.core.plan.Budgets;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -9,6 +8,7 @@ import org.highwater.agent.stats.StartupSample;
 import org.highwater.agent.stats.TrafficForecast;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.flow.HeldTraffic;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.TrafficStatsCodec;

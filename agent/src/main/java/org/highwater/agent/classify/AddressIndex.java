@@ -1,11 +1,11 @@
 package org.highwater.agent.classify;
 
-import java.util.BitSet;
-import java.util.function.Function;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.agent.lanes.Lanes;

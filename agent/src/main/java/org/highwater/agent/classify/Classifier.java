@@ -1,14 +1,14 @@
 package org.highwater.agent.classify;
 
-import java.util.BitSet;
-import org.highwater.core.flow.Header;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.highwater.agent.lanes.Lanes;
+import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Filter;

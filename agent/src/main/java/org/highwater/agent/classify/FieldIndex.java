@@ -1,8 +1,8 @@
 package org.highwater.agent.classify;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;

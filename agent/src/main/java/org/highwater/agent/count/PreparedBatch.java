@@ -1,8 +1,8 @@
 package org.highwater.agent.count;
 
-import org.highwater.agent.gate.GatedRows;
 import org.highwater.agent.count.account.BatchTotals;
 import org.highwater.agent.count.table.SumUpdates;
+import org.highwater.agent.gate.GatedRows;
 import org.highwater.agent.sample.SampledBatch;
 import org.highwater.agent.sample.SamplingRules;
 import org.highwater.agent.stats.FlowSample;

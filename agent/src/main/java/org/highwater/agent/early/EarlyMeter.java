@@ -153,7 +153,8 @@ public final class EarlyMeter {
    *
    * @param draws by row, with which they passed a gate; or null. Sampled input has no gate
    */
-  public void count(RecordBatch batch, int from, int to, SampledBatch classified, long @Nullable [] draws) {
+  public void count(
+      RecordBatch batch, int from, int to, SampledBatch classified, long @Nullable [] draws) {
     if (!isOn()) {
       return;
     }
@@ -170,7 +171,8 @@ public final class EarlyMeter {
     }
   }
 
-  private static void count(EarlyCounter counter, RecordBatch batch, int row, long @Nullable [] draws) {
+  private static void count(
+      EarlyCounter counter, RecordBatch batch, int row, long @Nullable [] draws) {
     if (draws == null) {
       counter.count(batch, row);
     } else {

@@ -1,12 +1,12 @@
 package org.highwater.agent.gate;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.highwater.agent.classify.Likeness;
 import org.highwater.agent.count.account.BatchTotals;
 import org.highwater.agent.count.account.TrafficTotals;
@@ -49,7 +49,8 @@ public final class Gate {
   private static final long[] NO_MARKS = new long[ROWS];
 
   /** The tickets of a batch from the source, less the first one's. */
-  private static final char[] IN_ORDER = new String(IntStream.range(0, ROWS).toArray(), 0, ROWS).toCharArray();
+  private static final char[] IN_ORDER =
+      new String(IntStream.range(0, ROWS).toArray(), 0, ROWS).toCharArray();
 
   /** Records that wait to fill a batch, with their tickets. */
   private static final class Gathered {

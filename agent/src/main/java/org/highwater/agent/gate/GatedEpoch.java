@@ -28,7 +28,8 @@ public final class GatedEpoch {
 
   private final TrafficTotals waiting = new TrafficTotals();
   private final TrafficTotals arrived = new TrafficTotals();
-  private long arrivedUntilMs;
+  private long waitingUntilMs;
+  private int arrivedMs;
   private @Nullable SamplingRules ofMeter;
   private long[] ofEarly = {};
   private boolean broken;
@@ -39,7 +40,7 @@ public final class GatedEpoch {
     this.samples = samples;
     this.fromMs = fromMs;
     this.untilMs = untilMs;
-    arrivedUntilMs = fromMs;
+    waitingUntilMs = fromMs;
     waiting.open(compiled);
     arrived.open(compiled);
   }
@@ -70,7 +71,7 @@ public final class GatedEpoch {
 
   synchronized void addWaiting(long[] totals, long lastMs) {
     waiting.addWords(totals, 1);
-    arrivedUntilMs = Math.max(arrivedUntilMs, lastMs);
+    waitingUntilMs = Math.max(waitingUntilMs, lastMs);
   }
 
   /**
@@ -98,14 +99,17 @@ public final class GatedEpoch {
    * the records are counted.
    */
   public synchronized TrafficTotals arrived(TrafficTotals counted) {
-    arrived.clear();
-    arrived.addWords(counted.words(), 1);
-    arrived.addWords(waiting.words(), 1);
+    if (arrived.records != counted.records + waiting.records) {
+      arrived.clear();
+      arrived.addWords(counted.words(), 1);
+      arrived.addWords(waiting.words(), 1);
+      arrivedMs = (int) (waitingUntilMs - Epochs.startMs(Epochs.at(fromMs)));
+    }
     return arrived;
   }
 
-  /** How far into the epoch the gate has come. */
-  public synchronized int arrivedMs() {
-    return (int) (arrivedUntilMs - Epochs.startMs(Epochs.at(fromMs)));
+  /** How far into the epoch the gate had come at the last {@link #arrived}. */
+  public int arrivedMs() {
+    return arrivedMs;
   }
 }

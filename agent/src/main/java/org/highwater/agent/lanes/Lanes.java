@@ -1,7 +1,7 @@
 package org.highwater.agent.lanes;
 
-import org.highwater.core.flow.Header;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.highwater.core.flow.Header;
 
 /**
  * Loops that pick some items from a list. The JIT compiler turns the packet path's arithmetic into

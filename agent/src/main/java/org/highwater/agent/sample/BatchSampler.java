@@ -1,9 +1,9 @@
 package org.highwater.agent.sample;
 
-import org.jspecify.annotations.Nullable;
 import java.util.SplittableRandom;
 import org.highwater.agent.classify.Classifier;
 import org.highwater.core.flow.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a record's way that needs no counter: its classes, the sampling thresholds that it
@@ -12,12 +12,17 @@ import org.highwater.core.flow.RecordBatch;
 public final class BatchSampler {
   /** A thread's working space, which holds nothing between calls. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Stages(Classifier.Scratch classes, ThresholdSampler sums, PairHashSampler pairs, long[] draws) {}
+  private record Stages(
+      Classifier.Scratch classes, ThresholdSampler sums, PairHashSampler pairs, long[] draws) {}
 
   private static final ThreadLocal<Stages> STAGES =
       ThreadLocal.withInitial(
           () ->
-              new Stages(new Classifier.Scratch(), new ThresholdSampler(), new PairHashSampler(), new long[RecordBatch.CAPACITY]));
+              new Stages(
+                  new Classifier.Scratch(),
+                  new ThresholdSampler(),
+                  new PairHashSampler(),
+                  new long[RecordBatch.CAPACITY]));
 
   private final SplittableRandom random;
 
@@ -35,7 +40,13 @@ public final class BatchSampler {
   /**
    * @param drawn by row, the draws with which the records passed a gate; null to make new ones
    */
-  public void select(RecordBatch batch, int from, int to, long @Nullable [] drawn, SamplingRules rules, SampledBatch into) {
+  public void select(
+      RecordBatch batch,
+      int from,
+      int to,
+      long @Nullable [] drawn,
+      SamplingRules rules,
+      SampledBatch into) {
     into.clear(rules);
     Stages stages = STAGES.get();
     rules.compiled.classifier.classify(batch, from, to, stages.classes, into.hitSink);

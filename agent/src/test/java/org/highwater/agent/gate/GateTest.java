@@ -1,6 +1,5 @@
 package org.highwater.agent.gate;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.agent.count.account.BatchTotals;
 import org.highwater.agent.count.account.TrafficTotals;
@@ -25,6 +25,7 @@ import org.highwater.agent.stats.TrafficSamples;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
@@ -33,7 +34,6 @@ import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
-import org.highwater.core.json.QueryJson;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,18 +224,21 @@ class GateTest {
     for (int number = 0; number < 24; number++) {
       String json =
           "{'key': ['%s'], 'measure': %s, 'filter': {%s}, 'threshold': {'absolute': 2000}, 'epsilon': 0.2}"
-              .formatted(pick(KEYS), number < 4 ? MEASURES.get(number % 2) : pick(MEASURES), pick(FILTERS));
+              .formatted(
+                  pick(KEYS),
+                  number < 4 ? MEASURES.get(number % 2) : pick(MEASURES),
+                  pick(FILTERS));
       Query query = QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
-        queries.add(
-            new PlannedQuery(
-                number,
-                query,
-                Planner.measurementFor(query, number, Plan.NONE),
-                new Envelope(1e6, 1e6),
-                0,
-                PlannedQuery.STANDING,
-                1,
-                1));
+      queries.add(
+          new PlannedQuery(
+              number,
+              query,
+              Planner.measurementFor(query, number, Plan.NONE),
+              new Envelope(1e6, 1e6),
+              0,
+              PlannedQuery.STANDING,
+              1,
+              1));
     }
     return new CompiledPlan(queries, unused -> 0, 1, Map.of("customers", CUSTOMERS), List.of());
   }
@@ -337,7 +340,8 @@ class GateTest {
       if (rows.draws() == null) {
         RecordBatch original = taken.remove();
         assertThat(fingerprints(batch)).isEqualTo(fingerprints(original));
-        assertThat(batch.timeMs).startsWith(LongStream.of(original.timeMs).limit(batch.size).toArray());
+        assertThat(batch.timeMs)
+            .startsWith(LongStream.of(original.timeMs).limit(batch.size).toArray());
         select(batch, new long[RecordBatch.CAPACITY], counted, LongStream.builder());
         select(original, new long[RecordBatch.CAPACITY], trueTotals, LongStream.builder());
         unseen += batch.size;

@@ -1,12 +1,12 @@
 package org.highwater.cli.node;
 
-import org.highwater.core.plan.Budgets;
 import java.io.Console;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.capture.Capture;
 import org.highwater.traffic.capture.PcapngWriter;

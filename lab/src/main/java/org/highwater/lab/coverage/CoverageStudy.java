@@ -127,7 +127,7 @@ public final class CoverageStudy {
     SamplingSwitch(int id, SplittableRandom random) {
       this.id = id;
       this.random = random;
- sample = new RecordSample();
+      sample = new RecordSample();
       flows = new FlowSample(random);
     }
 

@@ -37,8 +37,13 @@ final class LinkOptions {
   }
 
   StandInCoordinator coordinator() throws IOException {
+    return coordinator(0);
+  }
+
+  /** For a capture whose input buffer holds so many records; 0 for a replay. */
+  StandInCoordinator coordinator(int bufferedRecords) throws IOException {
     Workload workload = workload();
-    LinkPlans plans = new LinkPlans(workload, cache);
+    LinkPlans plans = new LinkPlans(workload, cache, bufferedRecords);
     Plan plan =
         !only.isEmpty()
             ? plans.only(QueryText.parse(only))

@@ -63,7 +63,13 @@ final class LiveLink implements RecordSource {
   private int floodAt;
   private long nowMs;
 
-  LiveLink(StoredEpoch usual, Clock clock, int ringRecords, int queueBytes, Flood kind, long floodFromMs) {
+  LiveLink(
+      StoredEpoch usual,
+      Clock clock,
+      int ringRecords,
+      int queueBytes,
+      Flood kind,
+      long floodFromMs) {
     this.usual = usual;
     this.clock = clock;
     this.ringRecords = ringRecords;

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.highwater.agent.Switch;
 import org.highwater.agent.gate.GateThread;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
@@ -36,7 +37,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
   int threads = 4;
 
   @Option(names = "--warm-up", description = "Epochs that are left out of the summary.")
-  int warmUp = 2;
+  int warmUp = 3;
 
   @Option(names = "--flood", description = "After the warm-up: ${COMPLETION-CANDIDATES}.")
   LiveLink.Flood flood = LiveLink.Flood.NONE;
@@ -44,7 +45,9 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
   @Option(names = "--slower", description = "The clock runs so many times slower than real time.")
   int slower = 1;
 
-  @Option(names = "--ring", description = "Packets that the ring holds. The default is 32 MB of digests.")
+  @Option(
+      names = "--ring",
+      description = "Packets that the ring holds. The default is 32 MB of digests.")
   int ring = 2_000_000;
 
   @Option(names = "--queue-bytes", description = "The default is the rest of the input buffer.")
@@ -84,7 +87,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    StandInCoordinator coordinator = options.coordinator();
+    StandInCoordinator coordinator = options.coordinator(ring + Budgets.queuedRecords(queueBytes));
     Clock clock = new SlowedClock();
     LiveLink link =
         new LiveLink(

@@ -1,11 +1,11 @@
 package org.highwater.lab.micro;
 
-import java.util.function.Consumer;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.aggregation.tune.Tuner;

@@ -3,7 +3,6 @@ package org.highwater.lab.accuracy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import org.highwater.core.answer.EarlyNotice;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.sample.BatchSampler;
 import org.highwater.aggregation.early.EarlyDetector;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Envelope;
@@ -138,7 +138,9 @@ class GatedAnswersTest {
     }
 
     assertThat(passed).isLessThan(rows.size() / 4);
-    assertThat(lowers[1]).isLessThanOrEqualTo(rows.size()).isBetween(0.9 * lowers[0], 1.1 * lowers[0]);
+    assertThat(lowers[1])
+        .isLessThanOrEqualTo(rows.size())
+        .isBetween(0.9 * lowers[0], 1.1 * lowers[0]);
   }
 
   private static double provenBy(Meter meter, Plan plan) {
@@ -146,7 +148,11 @@ class GatedAnswersTest {
     List<EarlyNotice> notices = new ArrayList<>();
     EarlyDetector detector =
         new EarlyDetector(
-            Clock.SYSTEM, () -> nowMs, (tuning, urgent) -> {}, notices::add, new SimpleMeterRegistry());
+            Clock.SYSTEM,
+            () -> nowMs,
+            (tuning, urgent) -> {},
+            notices::add,
+            new SimpleMeterRegistry());
     detector.setPlan(plan);
     detector.hearSwitch(meter.early().report(nowMs, InputQuality.EXACT));
     return (double) notices.getFirst().lower();
