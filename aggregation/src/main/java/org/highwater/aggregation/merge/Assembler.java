@@ -401,7 +401,6 @@ final class Assembler {
 
   private void answer() {
     note("counted");
-    merge.isNearlyDone = true;
     merge.run(
         this::propose,
         decided -> {
@@ -443,7 +442,7 @@ final class Assembler {
     }
     List<Answer> answers = List.of(made);
     listedKeys = IntStream.of(allowed).sum();
-    return merge.released.thenCompose(_ -> merge.offer(answers));
+    return merge.offer(answers);
   }
 
   /** The same for the windows, each of which is a task of its own. */
@@ -480,7 +479,7 @@ final class Assembler {
             }
           });
     }
-    return all.thenCompose(answers -> merge.released.thenCompose(_ -> merge.offer(answers)));
+    return all.thenCompose(merge::offer);
   }
 
   private Optional<Answer> answerOfWindow(Asked asked, UnsavedPanes unsaved) {

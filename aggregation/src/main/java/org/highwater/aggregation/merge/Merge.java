@@ -78,15 +78,6 @@ final class Merge {
   private final boolean isUrgent;
   private final WeightedTurns turns;
 
-  /** Completes when its answers may be proposed, which is at once unless it is provisional. */
-  final CompletableFuture<Void> released = new CompletableFuture<>();
-
-  /**
-   * Whether it has come to its last steps here, so that a provisional one is likely to have
-   * answers.
-   */
-  boolean isNearlyDone;
-
   private int tasksRunning;
   private volatile boolean stopped;
 
@@ -117,9 +108,6 @@ final class Merge {
         queries.values().stream()
             .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
             .reduce(ofMeasurements, Long::sum);
-    if (!request.getProvisional()) {
-      released.complete(null);
-    }
   }
 
   long sinceCloseMs() {
@@ -476,7 +464,6 @@ final class Merge {
   void stop() {
     if (!isStopped()) {
       stopped = true;
-      released.cancel(false);
       releaseIfIdle();
     }
   }

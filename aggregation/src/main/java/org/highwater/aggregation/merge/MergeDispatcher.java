@@ -9,10 +9,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.window.Windows;
@@ -117,9 +119,19 @@ public final class MergeDispatcher {
     final Map<Integer, Assembler> assemblers = new HashMap<>();
     final Map<Shard, Reducer> reducers = new HashMap<>();
 
+    /** False while other participants of a standing merge may be waiting for their switches. */
+    boolean isReleased;
+
+    /** How many switches it is sure to have. */
+    int switches;
+
     Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
       scanner = new Scanner(merge, precombiner);
+      isReleased = !merge.request.hasAwaited();
+      switches =
+          (isReleased ? merge.request.getSwitchesList() : List.of(merge.request.getAwaited()))
+              .stream().mapToInt(ids -> SwitchSets.read(ids).cardinality()).sum();
     }
 
     Assembler assembler(int group) {
@@ -143,6 +155,7 @@ public final class MergeDispatcher {
   private final Host host;
   private final LongPredicate awaitsCopies;
   private final Map<Long, WindowQueue> windowQueues = new LinkedHashMap<>();
+  private final Map<Long, PendingMerge> pending = new LinkedHashMap<>();
   private final Map<Long, Roles> running = new LinkedHashMap<>();
 
   /** When each merge was first heard of. It outlives the merge, so late messages start nothing. */
@@ -165,12 +178,23 @@ public final class MergeDispatcher {
   /** Takes any step but those that go to the initiator. */
   public void onMessage(MergeMessage message) {
     long id = message.getMerge();
-    if (message.hasRequest() || message.hasDeclarations()) {
-      join(
-          id, message.hasRequest() ? message.getRequest() : message.getDeclarations().getRequest());
+    if (startedMs.putIfAbsent(id, host.clock().monotonicMs()) == null) {
+      pending.put(id, new PendingMerge(host));
     }
+    PendingMerge waiting = pending.get(id);
     Roles roles = running.get(id);
-    if (roles == null || roles.merge.isStopped()) {
+    if (waiting != null && message.hasEnd()) {
+      pending.remove(id);
+    } else if (waiting != null) {
+      waiting.add(message);
+      joinIfReady(id, waiting);
+    } else if (roles != null) {
+      pass(roles, message);
+    }
+  }
+
+  private void pass(Roles roles, MergeMessage message) {
+    if (roles.merge.isStopped()) {
       return;
     }
     int group = message.getGroup();
@@ -182,25 +206,39 @@ public final class MergeDispatcher {
       case CANDIDATES -> roles.scanner.onCandidates(group, shard, message.getCandidates());
       case COUNTS -> roles.reducer(group, shard).onParts(message.getCounts());
       case TOTALS -> roles.assembler(group).onTotals(message.getTotals());
-      case RELEASE -> roles.merge.released.complete(null);
+      case RELEASE -> {
+        roles.isReleased = true;
+        roles.switches = message.getRelease().getSwitches();
+        roles.scanner.decodeWithin(message.getRelease().getWithinMs());
+      }
       case END -> roles.merge.stop();
       default -> {}
     }
   }
 
-  private void join(long id, MergeRequest request) {
-    if (startedMs.putIfAbsent(id, host.clock().monotonicMs()) != null) {
-      return;
+  private void joinIfReady(long id, PendingMerge waiting) {
+    MergeRequest request = waiting.request();
+    if (request != null && waiting.hasFailed()) {
+      pending.remove(id);
+      MergeMessage failed = MergeMessage.newBuilder().setMerge(id).setFailed(true).build();
+      host.transport().send(request.getInitiator(), failed);
+    } else if (request != null && waiting.isReady()) {
+      pending.remove(id);
+      join(id, request, waiting.messages());
     }
+  }
+
+  private void join(long id, MergeRequest request, List<MergeMessage> waiting) {
     Merge merge = new Merge(id, request, host);
     if (merge.queries.size() < request.getQueriesCount()) {
-      // This node's log, or the initiator's, is far behind.
+      // A query has been cancelled since the request, or one of the two logs is far behind.
       merge.fail();
       return;
     }
     Roles roles = new Roles(merge, precombiner);
     running.put(id, roles);
     host.decoder().startTasks();
+    waiting.forEach(message -> pass(roles, message));
     poll(roles);
   }
 
@@ -221,6 +259,7 @@ public final class MergeDispatcher {
 
   /** Messages to or from that peer may have been lost. */
   public void onReset(String peer) {
+    pending.values().forEach(waiting -> waiting.onReset(peer));
     for (Roles roles : running.values()) {
       if (roles.merge.participants().contains(peer)) {
         roles.merge.fail();
@@ -239,6 +278,8 @@ public final class MergeDispatcher {
         });
     running.values().removeIf(roles -> roles.merge.isStopped());
     startedMs.values().removeIf(sinceMs -> now - sinceMs > TIMEOUT_MS);
+    pending.keySet().retainAll(startedMs.keySet());
+    new LinkedHashMap<>(pending).forEach(this::joinIfReady);
     windowQueues.values().removeIf(WindowQueue::isEmpty);
     if (!windowQueues.isEmpty()) {
       Set<Long> merging = new HashSet<>();
@@ -253,55 +294,42 @@ public final class MergeDispatcher {
     running.values().forEach(this::poll);
   }
 
-  /** Whether a provisional merge of the epoch has come to its last steps here. */
-  public boolean hasProvisionalAnswers(long epoch) {
-    return provisional(epoch).stream().anyMatch(merge -> merge.isNearlyDone);
-  }
-
-  private List<Merge> provisional(long epoch) {
-    return running.values().stream()
-        .map(roles -> roles.merge)
-        .filter(merge -> merge.request.getEpoch() == epoch && merge.request.getProvisional())
-        .toList();
-  }
-
   /**
-   * Proposes the answers that the epoch's provisional merges have made here, and will make.
-   *
-   * @return whether there is such a merge
+   * Whether a merge of the epoch stands or runs here, and needs no coordinator but these. A
+   * standing one may need its initiator to release it.
    */
-  public boolean releaseProvisional(long epoch) {
-    List<Merge> provisional = provisional(epoch);
-    // The latest has the most switches, and the log keeps what it is offered first.
-    provisional.reversed().forEach(merge -> merge.released.complete(null));
-    return !provisional.isEmpty();
+  public boolean hasMerge(long epoch, List<String> among) {
+    return isMerging(epoch, among)
+        || requests(epoch)
+            .anyMatch(
+                request ->
+                    among.contains(request.getInitiator())
+                        && among.containsAll(request.getParticipantsList()));
   }
 
-  /**
-   * Whether a merge is under way here that will propose the epoch's answers, with only these
-   * participants.
-   */
+  private Stream<MergeRequest> requests(long epoch) {
+    return Stream.concat(
+            pending.values().stream().map(PendingMerge::request).filter(Objects::nonNull),
+            running.values().stream()
+                .filter(roles -> !roles.merge.isStopped())
+                .map(roles -> roles.merge.request))
+        .filter(request -> request.getEpoch() == epoch);
+  }
+
+  /** Whether a merge of the epoch runs here that awaits no switch, with only these participants. */
   public boolean isMerging(long epoch, List<String> among) {
     return running.values().stream()
-        .map(roles -> roles.merge)
         .anyMatch(
-            merge ->
-                merge.request.getEpoch() == epoch
-                    && merge.released.isDone()
-                    && !merge.isStopped()
-                    && among.containsAll(merge.participants()));
+            roles ->
+                roles.isReleased
+                    && roles.merge.request.getEpoch() == epoch
+                    && !roles.merge.isStopped()
+                    && among.containsAll(roles.merge.participants()));
   }
 
   /** Whether a merge of the epoch runs here that was asked for fewer switches than this. */
   public boolean isMergingFewerThan(int switches, long epoch) {
     return running.values().stream()
-        .map(roles -> roles.merge.request)
-        .filter(request -> request.getEpoch() == epoch)
-        .anyMatch(
-            request ->
-                request.getSwitchesList().stream()
-                        .mapToInt(share -> SwitchSets.read(share).cardinality())
-                        .sum()
-                    < switches);
+        .anyMatch(roles -> roles.merge.request.getEpoch() == epoch && roles.switches < switches);
   }
 }

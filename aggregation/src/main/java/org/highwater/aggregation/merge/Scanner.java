@@ -48,7 +48,7 @@ final class Scanner {
   /** For the debug log, from the close. */
   private final long joinedMs;
 
-  private final long decodeByMs;
+  private long decodeByMs = Long.MAX_VALUE;
 
   private final List<Contribution> given = new ArrayList<>();
 
@@ -69,8 +69,7 @@ final class Scanner {
     this.precombiner = precombiner;
     this.merge = merge;
     joinedMs = merge.sinceCloseMs();
-    int withinMs = merge.request.getWithinMs();
-    decodeByMs = withinMs == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + withinMs;
+    decodeWithin(merge.request.getWithinMs());
     Predicate<Contribution> mayContribute = merge.mayContribute();
     int place = merge.participants().indexOf(merge.host.name());
     SwitchSets.read(merge.request.getSwitches(place)).stream()
@@ -93,6 +92,11 @@ final class Scanner {
       second.forEach(each -> merge.host.decoder().markDamaged(merge.rows, each));
       merge.fail();
     }
+  }
+
+  /** Leaves out the switches that are not decoded so many ms from now. 0 sets no limit. */
+  void decodeWithin(int ms) {
+    decodeByMs = ms == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + ms;
   }
 
   /** Declares as soon as its switches are decoded, or no time is left to decode more. */
@@ -163,7 +167,7 @@ final class Scanner {
 
   private Declarations.Builder declarations(
       List<PlannedQuery> queries, List<Contributor> contributors, Senders all) {
-    Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
+    Declarations.Builder message = Declarations.newBuilder();
     Map<Long, Integer> current = new HashMap<>();
     var groups = merge.answers.byContributors(queries, contributors, _ -> _ -> false);
     groups.forEach(
@@ -290,7 +294,6 @@ final class Scanner {
 
   /** Counts one shard's candidate keys for its reducer. */
   void onCandidates(int group, int shard, Parts candidates) {
-    merge.isNearlyDone = true;
     Scans request = requests.get(group);
     merge.runScans(
         requireNonNull(request).getShards(),

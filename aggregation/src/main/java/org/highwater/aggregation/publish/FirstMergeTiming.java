@@ -22,14 +22,6 @@ final class FirstMergeTiming {
   private final ReportLocations locations;
   private final ExpectedSwitches expected;
 
-  /** How many switches of the last closed epoch the view has whole. */
-  private int whole;
-
-  /** By the cluster's clock, when that last changed, and when a provisional merge was last due. */
-  private long wholeSinceMs;
-
-  private long provisionalMs;
-
   /**
    * By the newest epoch that was then overdue, {@link PeerMesh#totalSteadyMs} when a wait began.
    */
@@ -41,6 +33,11 @@ final class FirstMergeTiming {
     this.mesh = mesh;
     this.locations = locations;
     this.expected = expected;
+  }
+
+  /** A new set of the switches that the epoch's first answers wait for. */
+  BitSet expected(long epoch, Catalog catalog) {
+    return expected.awaited(epoch, catalog, new BitSet());
   }
 
   /** Returns null if it is not time yet. */
@@ -100,33 +97,6 @@ final class FirstMergeTiming {
                 isLarge(epoch)
                     ? Epochs.DEADLINE_MS - sinceCloseMs(epoch)
                     : leftMs - TimeBudget.SOLO_MERGE_MS);
-  }
-
-  /**
-   * True once when the seals have stopped coming, and, unless the epoch is large, once when only a
-   * failover can delay them. On paced links that is just before the cutoff, and two merges at once
-   * would make each other late.
-   */
-  boolean takeProvisionalTurn(long epoch, BitSet available) {
-    long nowMs = mesh.time().nowMs();
-    long closeMs = Epochs.closeMs(epoch);
-    if (available.isEmpty()
-        || nowMs - closeMs >= Math.min(budget.cutoffMs(), mesh.sinceOutageMs())) {
-      return false;
-    }
-    if (available.cardinality() != whole || wholeSinceMs < closeMs) {
-      whole = available.cardinality();
-      wholeSinceMs = nowMs;
-    }
-    long turnMs = closeMs + budget.busyDeliveryMs();
-    if (nowMs < turnMs && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS) {
-      turnMs = closeMs + budget.earliestCutoffMs();
-    } else if (isLarge(epoch) || mesh.areLinksPaced()) {
-      return false;
-    }
-    boolean due = nowMs >= turnMs && (provisionalMs < turnMs || provisionalMs > nowMs);
-    provisionalMs = due ? nowMs : provisionalMs;
-    return due;
   }
 
   boolean isLarge(long epoch) {

@@ -19,7 +19,6 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +28,7 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>A provisional merge has nearly every switch, so its answers go ahead of all these. A
- * {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
+ * <p>A {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
  * percent of the switches, delay the merge, and make a revision necessary, whose load then makes
  * the next epoch late too.
  *
@@ -41,29 +39,32 @@ import org.slf4j.LoggerFactory;
 public final class LastResort {
   private static final Logger LOG = LoggerFactory.getLogger(LastResort.class);
 
+  /** Where the last closed epoch stands. It only moves on, in the order below. */
+  private sealed interface State {}
+
+  /** Its merge still has time. */
+  private record Watching() implements State {}
+
+  /**
+   * Its merge is overdue, so this node makes answers alone, and proposes them in its turn.
+   *
+   * @param proposed the queries whose answer it has proposed
+   */
+  private record Preparing(SoloMerge solo, long sinceMs, Set<Long> proposed) implements State {}
+
+  /** It has its answers, or is better left to a whole merge. */
+  private record Done() implements State {}
+
   private final MergeDispatcher.Host host;
   private final TimeBudget budget;
   private final PeerMesh mesh;
-  private final MergeDispatcher merges;
   private final ReportLocations locations;
   private final SplittableRandom random;
   private final Counter partial;
   private final Counter empty;
 
-  /** The queries whose answer has been proposed, and not given up. */
-  private final Set<Long> proposed = new HashSet<>();
-
   private long epoch;
-  private @Nullable SoloMerge solo;
-  private long soloSinceMs;
-
-  /**
-   * Whether provisional answers were all but made when the solo merge began. They get two turns,
-   * which is a whole commit.
-   */
-  private boolean provisionalWasReady;
-
-  private boolean done;
+  private State state = new Done();
 
   /** The last epoch around whose close this node's log was current. */
   private long owedEpoch;
@@ -81,14 +82,12 @@ public final class LastResort {
       MergeDispatcher.Host host,
       TimeBudget budget,
       PeerMesh mesh,
-      MergeDispatcher merges,
       ReportLocations locations,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
     this.budget = budget;
     this.mesh = mesh;
-    this.merges = merges;
     this.locations = locations;
     this.random = random;
     partial = proposals("some", metrics);
@@ -118,9 +117,9 @@ public final class LastResort {
 
     // An epoch that closed in an outage has no deadline, and is better answered whole. Nor could a
     // node that was out of touch be sure to know the epoch's queries and lists.
-    if (done
+    if (state instanceof Done
         || owedEpoch < epoch
-        || (solo == null && sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS)) {
+        || (state instanceof Watching && sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS)) {
       return;
     }
     List<PlannedQuery> lacking =
@@ -129,33 +128,28 @@ public final class LastResort {
             .toList();
     // Once the deadline has passed, only an overload is a reason not to wait for a whole answer.
     if (lacking.isEmpty() || (sinceCloseMs >= Epochs.DEADLINE_MS && !overloaded)) {
-      stop();
-      return;
-    }
-    if (solo == null && locations.isLarge(epoch, mesh.view().members())) {
-      return;
-    }
-    if (solo == null) {
+      moveTo(new Done());
+    } else if (state instanceof Watching && !locations.isLarge(epoch, mesh.view().members())) {
       long maxBytes = TimeBudget.soloMergeBytes(host.workers().threads());
-      solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
-      soloSinceMs = now;
-      provisionalWasReady = merges.hasProvisionalAnswers(epoch);
+      SoloMerge solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
+      moveTo(new Preparing(solo, now, new HashSet<>()));
     }
-    solo.scan();
-    // After an election, the answers of a merge that waited for the log go first.
-    if (now - outOfTouchMs > budget.commitMs()) {
-      long overdueMs =
-          Math.min(sinceCloseMs - momentMs, now - soloSinceMs - TimeBudget.SOLO_MERGE_MS / 3);
-      propose(solo, lacking, overdueMs, clusterMs);
+    if (state instanceof Preparing preparing) {
+      preparing.solo().scan();
+      // After an election, the answers of a merge that waited for the log go first.
+      if (now - outOfTouchMs > budget.commitMs()) {
+        long workedMs = now - preparing.sinceMs();
+        long overdueMs = Math.min(sinceCloseMs - momentMs, workedMs - TimeBudget.SOLO_MERGE_MS / 3);
+        propose(preparing, lacking, overdueMs, clusterMs);
+      }
     }
   }
 
   private void follow(long clusterMs, boolean inTouch, long now) {
     long lastClosed = Epochs.at(clusterMs) - 1;
     if (lastClosed != epoch) {
-      stop();
       epoch = lastClosed;
-      done = false;
+      moveTo(new Watching());
     }
     long nearest = Epochs.at(clusterMs + Epochs.LENGTH_MS / 2) - 1;
     if (inTouch) {
@@ -170,20 +164,19 @@ public final class LastResort {
           && sinceCloseMs >= -earlyMs
           && sinceCloseMs <= TimeBudget.SILENCE_MS) {
         // Owing the next epoch does not make this one owed.
-        done |= owedEpoch < epoch && nearest > epoch;
+        if (owedEpoch < epoch && nearest > epoch) {
+          moveTo(new Done());
+        }
         owedEpoch = nearest;
       }
     }
     outOfTouchMs = inTouch ? outOfTouchMs : now;
   }
 
-  private void propose(SoloMerge from, List<PlannedQuery> lacking, long overdueMs, long clusterMs) {
-    if (overdueMs < 0) {
-      return;
-    }
-    int turnsOfProvisional = !merges.releaseProvisional(epoch) ? 0 : provisionalWasReady ? 2 : 1;
-    int turn = Math.max(turn(from.catalog()), turnsOfProvisional);
-    if (overdueMs < (long) turn * TimeBudget.LAST_RESORT_TURN_MS) {
+  private void propose(
+      Preparing preparing, List<PlannedQuery> lacking, long overdueMs, long clusterMs) {
+    SoloMerge from = preparing.solo();
+    if (overdueMs < 0 || overdueMs < (long) turn(from.catalog()) * TimeBudget.LAST_RESORT_TURN_MS) {
       return;
     }
     // Amid stalls the others' turns take longer, and no_data must not overtake their answers.
@@ -193,7 +186,7 @@ public final class LastResort {
     for (PlannedQuery query : lacking) {
       Answer answer = from.answerTo(query);
       boolean ready = answer != null || overdueMs >= emptyAfterMs;
-      if (ready && proposed.add(query.number())) {
+      if (ready && preparing.proposed().add(query.number())) {
         (answer == null ? empty : partial).increment();
         Optional.ofNullable(answer)
             .or(() -> from.emptyAnswerTo(query))
@@ -226,7 +219,7 @@ public final class LastResort {
     return first.equals(host.name()) ? 0 : holdsEnough.test(host.name()) && !isLeftOut() ? 1 : 2;
   }
 
-  /** It then cannot know whether the view has provisional answers. */
+  /** It then cannot know what the view is about to propose. */
   private boolean isLeftOut() {
     return !mesh.view().members().isEmpty() && !mesh.view().members().contains(host.name());
   }
@@ -235,12 +228,10 @@ public final class LastResort {
     return locations.whole(epoch, List.of(coordinator)).cardinality();
   }
 
-  private void stop() {
-    if (solo != null) {
-      solo.stop();
+  private void moveTo(State next) {
+    if (state instanceof Preparing preparing) {
+      preparing.solo().stop();
     }
-    solo = null;
-    proposed.clear();
-    done = true;
+    state = next;
   }
 }

@@ -7,8 +7,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
@@ -34,6 +33,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
+import org.highwater.wire.message.Release;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,9 +42,10 @@ import org.slf4j.LoggerFactory;
  * has every expected switch whole, and at the cutoff at the latest. It is merged again, as a
  * revision, when the view has more switches than its answers.
  *
- * <p>A merge that begins at the cutoff may be too slow for the deadline. So while the last switches
- * are awaited, a <em>provisional</em> merge makes answers over the others and holds them back. They
- * are proposed at the cutoff if no switch has come since, and else only by the {@link LastResort}.
+ * <p>The first merge is requested before the close, and <em>stands</em> at each participant until
+ * that one's own expected switches are whole. So no message to or from this node lies between the
+ * last seal and the answers. This node only watches: it releases the merge from waiting for a
+ * switch that will not come in time, and withdraws it if it would lack a switch that does.
  *
  * <p>There is one rule for recovery: if a participant fails or leaves the view, another merge is
  * started for the answers that are still missing. The first is left to run. It costs nothing while
@@ -81,20 +82,34 @@ public final class MergeScheduler {
   private static final double FULL_SWITCHES = 10_000;
   private static final double FULL_BYTES = 8 << 20;
 
+  /** Before the close. A request has arrived by then over the longest way, with time to spare. */
+  private static final int STAND_AHEAD_MS = 400;
+
+  /** What a merge is waiting for. It only moves from the first to the second. */
+  private enum Stage {
+    /** The switches that its request names as awaited, or a release. */
+    STANDING,
+
+    /** Only its participants and the log. */
+    RUNNING
+  }
+
   /** A merge that this node has started. */
   private static final class Attempt {
-    long id;
+    final long id;
+    final Shares shares;
+    final Reports reports;
+    Stage stage = Stage.RUNNING;
+
+    /** The switches that it waits for while it stands. */
+    BitSet awaited = new BitSet();
+
+    List<PlannedQuery> queries = List.of();
+
+    /** When it was requested, or released. */
     long startedMs;
+
     boolean isRevision;
-
-    /** Whether its answers are still held back. */
-    boolean isProvisional;
-
-    @SuppressWarnings("NullAway.Init")
-    List<String> participants;
-
-    @SuppressWarnings("NullAway.Init")
-    Reports reports;
 
     /** By query, the revision that it makes of each window. */
     final Map<Long, Integer> windows = new HashMap<>();
@@ -104,6 +119,12 @@ public final class MergeScheduler {
 
     int groupsLeft;
     int answers;
+
+    Attempt(long id, Shares shares, Reports reports) {
+      this.id = id;
+      this.shares = shares;
+      this.reports = reports;
+    }
   }
 
   private static final class EpochState {
@@ -112,6 +133,9 @@ public final class MergeScheduler {
 
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
+
+    /** The view in which a standing merge was last requested. */
+    List<String> stoodIn = List.of();
 
     /**
      * Whether its last revision may have left out windows, which may yet gain by the same switches.
@@ -142,6 +166,7 @@ public final class MergeScheduler {
   private final ReportLocations locations;
   private final EpochWatermark watermark;
   private final FirstMergeTiming timing;
+  private final Function<String, BitSet> homes;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
   private final Counter failures;
@@ -156,7 +181,11 @@ public final class MergeScheduler {
 
   private boolean mergesALargeEpoch;
 
+  /** The last epoch that was large. The next one is expected to be large too. */
+  private long lastLargeEpoch;
+
   /**
+   * @param homes by aggregator, the switches whose home it is
    * @param random secret
    */
   public MergeScheduler(
@@ -167,6 +196,7 @@ public final class MergeScheduler {
       ReportLocations locations,
       EpochWatermark watermark,
       ExpectedSwitches expected,
+      Function<String, BitSet> homes,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
@@ -175,6 +205,7 @@ public final class MergeScheduler {
     this.locations = locations;
     this.watermark = watermark;
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
+    this.homes = homes;
     this.random = random;
     this.metrics = metrics;
 
@@ -194,14 +225,21 @@ public final class MergeScheduler {
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
     long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
-    // If another node answered in its place, a provisional merge would only hold the rows.
-    epochs.subMap(lastClosed - 1, lastClosed).values().forEach(this::endProvisional);
+    lastLargeEpoch = timing.isLarge(lastClosed) ? lastClosed : lastLargeEpoch;
+    // A node that has ceased to be the first still sees its own merges through.
+    epochs
+        .subMap(lastClosed, true, lastClosed + 1, true)
+        .forEach((epoch, state) -> watchStanding(epoch, state, catalog, now));
     if (!isFirst()) {
       return;
     }
     load = 0;
     mergesALargeEpoch = false;
-    epochs.forEach((epoch, state) -> running(state).ifPresent(attempt -> addLoad(epoch, attempt)));
+    epochs.forEach(
+        (epoch, state) ->
+            viable(state)
+                .filter(attempt -> attempt.stage == Stage.RUNNING)
+                .ifPresent(attempt -> addLoad(epoch, attempt)));
     if (!hasDiskForNewestEpoch()) {
       if (mesh.disks().room() != DiskRoom.NO_ANSWERS) {
         consider(watermark.firstOpenEpoch(), catalog, now);
@@ -209,6 +247,9 @@ public final class MergeScheduler {
       return;
     }
     consider(lastClosed, catalog, now);
+    if (sinceCloseMs(lastClosed + 1) >= -STAND_AHEAD_MS) {
+      considerOpenEpoch(lastClosed + 1, catalog, now);
+    }
     catchUpWindows(lastClosed, catalog, now);
     if (isQuiet()) {
       // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
@@ -277,9 +318,9 @@ public final class MergeScheduler {
   }
 
   private boolean mayMerge(long epoch, EpochState state, long now) {
-    return !isMerging(state)
+    return viable(state).isEmpty()
         && now >= state.restUntilMs
-        && !merges.isMerging(epoch, mesh.view().members());
+        && !merges.hasMerge(epoch, mesh.view().members());
   }
 
   /**
@@ -331,26 +372,21 @@ public final class MergeScheduler {
         || mergesALargeEpoch;
   }
 
-  private boolean isMerging(EpochState state) {
-    return running(state).isPresent();
-  }
-
-  private Optional<Attempt> running(EpochState state) {
-    return state.attempts.stream()
-        .filter(each -> !each.isProvisional && isInView(each))
-        .findFirst();
+  /** The oldest merge whose participants are all in the view. */
+  private Optional<Attempt> viable(EpochState state) {
+    return state.attempts.stream().filter(this::isInView).findFirst();
   }
 
   /** By query, the revision that is being made. */
   private Map<Long, Integer> windowsBeingMerged(long epoch) {
     return Optional.ofNullable(epochs.get(epoch))
-        .flatMap(this::running)
+        .flatMap(this::viable)
         .map(each -> each.windows)
         .orElse(Map.of());
   }
 
   private boolean isInView(Attempt attempt) {
-    return mesh.view().members().containsAll(attempt.participants);
+    return mesh.view().members().containsAll(attempt.shares.participants());
   }
 
   private long sinceCloseMs(long epoch) {
@@ -448,39 +484,94 @@ public final class MergeScheduler {
 
   private void considerFirstAnswers(
       long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
-
-    Attempt ahead =
-        state.attempts.stream()
-            .filter(each -> each.reports.switches().equals(available) && isInView(each))
-            .findAny()
-            .orElse(null);
     Trigger trigger = timing.trigger(epoch, catalog, available);
-    if (trigger != null && ahead != null) {
-      ahead.isProvisional = false;
-      count(trigger);
-      tellAllOrAbandon(ahead, MergeMessage.newBuilder().setRelease(true));
-    } else if (trigger != null) {
-      if (timing.isLarge(epoch)) {
-        endProvisional(state);
-      }
-      start(
-          epoch,
-          state,
-          trigger,
-          unanswered(epoch, catalog),
-          new Reports(available),
-          epoch - 1,
-          now);
-    } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
-      start(
-          epoch,
-          state,
-          Trigger.PROVISIONAL,
-          unanswered(epoch, catalog),
-          new Reports(available),
-          epoch - 1,
-          now);
+    if (trigger != null) {
+      List<PlannedQuery> queries = unanswered(epoch, catalog);
+      start(epoch, state, trigger, queries, new Reports(available), epoch - 1, now);
+    } else if (sinceCloseMs(epoch) < Epochs.DEADLINE_MS
+        && !state.stoodIn.equals(mesh.view().members())) {
+      // Part of a merge is done in vain when it is withdrawn, so now each view gets only one.
+      stand(epoch, state, catalog, available, now);
     }
+  }
+
+  private void considerOpenEpoch(long epoch, Catalog catalog, long now) {
+    EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
+    // The last room on a disk goes to older epochs, and the last closed one may yet need it.
+    if (mesh.disks().room() == DiskRoom.AMPLE || watermark.firstOpenEpoch() == epoch) {
+      if (mayMerge(epoch, state, now) && lacksAnswers(epoch, catalog)) {
+        stand(epoch, state, catalog, new BitSet(), now);
+      }
+    }
+  }
+
+  /** Requests a standing merge, if every expected switch is whole or at home in the view. */
+  private void stand(long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
+    boolean isLarge = lastLargeEpoch >= epoch - 1;
+    List<String> view = mesh.view().members();
+    Shares shares = new Shares(locations, epoch, view, available, homes, isLarge);
+    BitSet expected = timing.expected(epoch, catalog);
+    if (expected.isEmpty() || !includes(shares.switches(), expected)) {
+      return;
+    }
+    Attempt attempt = new Attempt(random.nextLong(), shares, new Reports(shares.switches()));
+    attempt.stage = Stage.STANDING;
+    attempt.awaited = expected;
+    attempt.queries = unanswered(epoch, catalog);
+    state.stoodIn = view;
+    MergeRequest.Builder request = MergeRequest.newBuilder().setAwaited(SwitchSets.write(expected));
+    request(epoch, state, attempt, request, epoch - 1, now);
+  }
+
+  /**
+   * One that has lost a participant is left standing. It cannot end without all its awaited
+   * switches, so it gives whole answers or none.
+   */
+  private void watchStanding(long epoch, EpochState state, Catalog catalog, long now) {
+    Attempt attempt = viable(state).orElse(null);
+    if (attempt == null || attempt.stage != Stage.STANDING) {
+      return;
+    }
+    BitSet available = available(epoch, mesh.view().members(), catalog);
+    Trigger trigger = sinceCloseMs(epoch) < 0 ? null : timing.trigger(epoch, catalog, available);
+    BitSet needed = timing.expected(epoch, catalog);
+    if (trigger != null) {
+      needed.and(available);
+    }
+    boolean suits =
+        includes(attempt.awaited, needed)
+            && (trigger == null
+                ? asksTheRightQueries(epoch, attempt, catalog)
+                : includes(attempt.shares.delivered(), needed));
+    if (!suits) {
+      LOG.debug("Withdrew the merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
+      end(state, attempt);
+    } else if (trigger != null) {
+      attempt.stage = Stage.RUNNING;
+      attempt.startedMs = now;
+      count(trigger);
+      Release.Builder release = Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
+      release.setSwitches(needed.cardinality());
+      tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
+    }
+  }
+
+  /** After the close it may have answered some of them already. */
+  private boolean asksTheRightQueries(long epoch, Attempt attempt, Catalog catalog) {
+    List<PlannedQuery> lacking = unanswered(epoch, catalog);
+    return lacking.equals(attempt.queries)
+        || (sinceCloseMs(epoch) >= 0
+            && new HashSet<>(numbersOf(attempt.queries)).containsAll(numbersOf(lacking)));
+  }
+
+  private static List<Long> numbersOf(List<PlannedQuery> queries) {
+    return queries.stream().map(PlannedQuery::number).toList();
+  }
+
+  private static boolean includes(BitSet all, BitSet some) {
+    BitSet rest = (BitSet) some.clone();
+    rest.andNot(all);
+    return rest.isEmpty();
   }
 
   private List<PlannedQuery> unanswered(long epoch, Catalog catalog) {
@@ -535,40 +626,47 @@ public final class MergeScheduler {
       Reports reports,
       long earlier,
       long now) {
-    BitSet switches = reports.switches();
     boolean isExtension = trigger == Trigger.EXTENSION || trigger == Trigger.MISSED_EDIT;
-    Attempt attempt = new Attempt();
-    attempt.id = random.nextLong();
-    attempt.startedMs = now;
+    List<String> view = mesh.view().members();
+    Shares shares =
+        new Shares(
+            locations, epoch, view, reports.switches(), _ -> new BitSet(), timing.isLarge(epoch));
+    Attempt attempt = new Attempt(random.nextLong(), shares, reports);
+    attempt.queries = queries;
     attempt.isRevision = trigger == Trigger.REVISION || isExtension;
-    attempt.isProvisional = trigger == Trigger.PROVISIONAL;
-    Map<String, BitSet> shares = shares(epoch, switches);
-    attempt.participants = List.copyOf(shares.keySet());
-    attempt.reports = reports;
-    attempt.groupsLeft = MergeDispatcher.GROUPS;
-    attempt.size = sizeOf(epoch, queries.size(), switches.cardinality());
-    List<Attempt> others = state.attempts.stream().filter(each -> !each.isProvisional).toList();
-    if (others.size() >= MAX_MERGES) {
-      end(state, others.get(0));
-    }
-    addLoad(epoch, attempt);
-    state.attempts.add(attempt);
-    state.revisableSinceMs = Long.MAX_VALUE;
-
+    count(trigger);
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
-            .setEpoch(epoch)
-            .setInitiator(host.name())
-            .setSeed(random.nextLong())
-            .addAllParticipants(attempt.participants)
-            .setGroups(attempt.groupsLeft)
-            .setProvisional(attempt.isProvisional)
             .setRevision(attempt.isRevision)
             .setExtension(isExtension)
             .putAllEarlierMeasurements(reports.earlierMeasurements())
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
+    request(epoch, state, attempt, request, earlier, now);
+    addLoad(epoch, attempt);
+  }
+
+  private void request(
+      long epoch,
+      EpochState state,
+      Attempt attempt,
+      MergeRequest.Builder request,
+      long earlier,
+      long now) {
+    int switches = attempt.reports.switches().cardinality();
+    attempt.startedMs = now;
+    attempt.groupsLeft = MergeDispatcher.GROUPS;
+    attempt.size = sizeOf(epoch, attempt.queries.size(), switches);
+    if (state.attempts.size() >= MAX_MERGES) {
+      end(state, state.attempts.getFirst());
+    }
+    state.attempts.add(attempt);
+    state.revisableSinceMs = Long.MAX_VALUE;
+
+    request.setEpoch(epoch).setInitiator(host.name());
+    request.setSeed(random.nextLong()).setGroups(attempt.groupsLeft);
+    attempt.shares.describe(request);
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
-    for (PlannedQuery query : queries) {
+    for (PlannedQuery query : attempt.queries) {
       request.addQueries(query.number());
       if (query.query().hasWindow()) {
         AnswerLog.Published latest = host.log().latest(query.number(), epoch);
@@ -580,35 +678,14 @@ public final class MergeScheduler {
         request.setFollowsEpoch(earlier).putFollowsRevisions(query.number(), awaited);
       }
     }
-    shares.values().forEach(share -> request.addSwitches(SwitchSets.write(share)));
-    if (timing.isLarge(epoch)) {
-      shares.values().forEach(share -> request.addWeights(share.cardinality()));
-    }
-    count(trigger);
     LOG.debug(
         "Merging epoch {} ({}) {} ms after its close: {} switches on {}",
         epoch,
-        trigger,
+        attempt.stage,
         sinceCloseMs(epoch),
-        switches.cardinality(),
-        attempt.participants);
+        switches,
+        attempt.shares.participants());
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRequest(request));
-  }
-
-  /**
-   * Each participant's switches. An aggregator that has just returned is several times as slow as
-   * the others, and gets its switches back gradually. So in a large epoch one that has none takes
-   * no part, and the others reduce in proportion to theirs.
-   */
-  private Map<String, BitSet> shares(long epoch, BitSet switches) {
-    List<String> view = mesh.view().members();
-    Iterator<BitSet> assigned = locations.assign(epoch, view, switches).iterator();
-    Map<String, BitSet> shares = new LinkedHashMap<>();
-    view.forEach(member -> shares.put(member, assigned.next()));
-    if (timing.isLarge(epoch) && !switches.isEmpty()) {
-      shares.values().removeIf(BitSet::isEmpty);
-    }
-    return shares;
   }
 
   private void count(Trigger trigger) {
@@ -628,7 +705,7 @@ public final class MergeScheduler {
   private boolean tellAll(Attempt attempt, MergeMessage.Builder step) {
     MergeMessage message = step.setMerge(attempt.id).build();
     boolean sent = true;
-    for (String participant : attempt.participants) {
+    for (String participant : attempt.shares.participants()) {
       sent &= host.transport().send(participant, message);
     }
     return sent;
@@ -658,7 +735,12 @@ public final class MergeScheduler {
     }
     long now = host.clock().monotonicMs();
     LOG.debug("Merged epoch {} in {} ms", epoch, now - attempt.startedMs);
-    durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
+    if (attempt.stage == Stage.STANDING) {
+      // It ended before this node had heard of its last switch.
+      count(Trigger.COMPLETE);
+    } else {
+      durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
+    }
 
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0 && !state.windowsWait;
@@ -674,7 +756,7 @@ public final class MergeScheduler {
 
   /** Messages to or from that peer may have been lost. */
   public void onReset(String peer) {
-    abandon(attempt -> attempt.participants.contains(peer));
+    abandon(attempt -> attempt.shares.participants().contains(peer));
   }
 
   private void abandon(Predicate<Attempt> which) {
@@ -688,13 +770,6 @@ public final class MergeScheduler {
             end(state, attempt);
           }
         });
-  }
-
-  private void endProvisional(EpochState state) {
-    state.attempts.stream()
-        .filter(each -> each.isProvisional)
-        .toList()
-        .forEach(each -> end(state, each));
   }
 
   private void end(EpochState state, Attempt attempt) {

@@ -260,7 +260,8 @@ final class FleetRegistry implements Fleet {
     return last == null ? new BitSet() : last.switches();
   }
 
-  private BitSet switchesAt(String coordinator) {
+  /** The switches whose home it is. Not a copy. */
+  BitSet switchesAt(String coordinator) {
     Homes last = homes.get(coordinator);
     return last == null || clock.monotonicMs() - last.heardMs() > TimeBudget.EXPIRY_MS
         ? new BitSet()

@@ -199,10 +199,10 @@ public final class ReportNode {
             watermark,
             new ExpectedSwitches(
                 mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin),
+            fleet::switchesAt,
             on.random().split(),
             metrics);
-    lastResort =
-        new LastResort(host, on.budget(), mesh, merges, locations, on.random().split(), metrics);
+    lastResort = new LastResort(host, on.budget(), mesh, locations, on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
     clocksMs = heartbeatMs;
