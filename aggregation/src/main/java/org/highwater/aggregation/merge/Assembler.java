@@ -401,6 +401,7 @@ final class Assembler {
 
   private void answer() {
     note("counted");
+    merge.isNearlyDone = true;
     merge.run(
         this::propose,
         decided -> {
@@ -442,7 +443,7 @@ final class Assembler {
     }
     List<Answer> answers = List.of(made);
     listedKeys = IntStream.of(allowed).sum();
-    return merge.offer(answers);
+    return merge.released.thenCompose(_ -> merge.offer(answers));
   }
 
   /** The same for the windows, each of which is a task of its own. */
@@ -479,7 +480,7 @@ final class Assembler {
             }
           });
     }
-    return all.thenCompose(merge::offer);
+    return all.thenCompose(answers -> merge.released.thenCompose(_ -> merge.offer(answers)));
   }
 
   private Optional<Answer> answerOfWindow(Asked asked, UnsavedPanes unsaved) {

@@ -78,6 +78,12 @@ final class Merge {
   private final boolean isUrgent;
   private final WeightedTurns turns;
 
+  /** Completes when its answers may be proposed, which is at once unless it is provisional. */
+  final CompletableFuture<Void> released = new CompletableFuture<>();
+
+  /** Whether it has come to its last steps here, so that its answers are near. */
+  boolean isNearlyDone;
+
   private int tasksRunning;
   private volatile boolean stopped;
 
@@ -108,6 +114,9 @@ final class Merge {
         queries.values().stream()
             .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
             .reduce(ofMeasurements, Long::sum);
+    if (!request.getProvisional()) {
+      released.complete(null);
+    }
   }
 
   long sinceCloseMs() {
@@ -464,6 +473,7 @@ final class Merge {
   void stop() {
     if (!isStopped()) {
       stopped = true;
+      released.cancel(false);
       releaseIfIdle();
     }
   }

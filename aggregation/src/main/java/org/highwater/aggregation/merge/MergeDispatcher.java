@@ -119,8 +119,8 @@ public final class MergeDispatcher {
     final Map<Integer, Assembler> assemblers = new HashMap<>();
     final Map<Shard, Reducer> reducers = new HashMap<>();
 
-    /** False while other participants of a standing merge may be waiting for their switches. */
-    boolean isReleased;
+    /** Whether other participants may be waiting for their switches. */
+    boolean isStanding;
 
     /** How many switches it is sure to have. */
     int switches;
@@ -128,9 +128,9 @@ public final class MergeDispatcher {
     Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
       scanner = new Scanner(merge, precombiner);
-      isReleased = !merge.request.hasAwaited();
+      isStanding = merge.request.hasAwaited();
       switches =
-          (isReleased ? merge.request.getSwitchesList() : List.of(merge.request.getAwaited()))
+          (isStanding ? List.of(merge.request.getAwaited()) : merge.request.getSwitchesList())
               .stream().mapToInt(ids -> SwitchSets.read(ids).cardinality()).sum();
     }
 
@@ -207,7 +207,8 @@ public final class MergeDispatcher {
       case COUNTS -> roles.reducer(group, shard).onParts(message.getCounts());
       case TOTALS -> roles.assembler(group).onTotals(message.getTotals());
       case RELEASE -> {
-        roles.isReleased = true;
+        roles.isStanding = false;
+        roles.merge.released.complete(null);
         roles.switches = message.getRelease().getSwitches();
         roles.scanner.decodeWithin(message.getRelease().getWithinMs());
       }
@@ -303,8 +304,29 @@ public final class MergeDispatcher {
         || requests(epoch)
             .anyMatch(
                 request ->
-                    among.contains(request.getInitiator())
+request.hasAwaited() && among.contains(request.getInitiator())
                         && among.containsAll(request.getParticipantsList()));
+  }
+
+  /** Whether a provisional merge of the epoch has come to its last steps here. */
+  public boolean hasProvisionalAnswers(long epoch) {
+    return provisional(epoch).anyMatch(merge -> merge.isNearlyDone);
+  }
+
+  /**
+   * Proposes the answers that the epoch's provisional merge has made here, and will make.
+   *
+   * @return whether there is such a merge
+   */
+  public boolean releaseProvisional(long epoch) {
+    provisional(epoch).forEach(merge -> merge.released.complete(null));
+    return provisional(epoch).findAny().isPresent();
+  }
+
+  private Stream<Merge> provisional(long epoch) {
+    return running.values().stream()
+        .map(roles -> roles.merge)
+        .filter(merge -> merge.request.getEpoch() == epoch && merge.request.getProvisional());
   }
 
   private Stream<MergeRequest> requests(long epoch) {
@@ -321,7 +343,7 @@ public final class MergeDispatcher {
     return running.values().stream()
         .anyMatch(
             roles ->
-                roles.isReleased
+                !roles.isStanding && roles.merge.released.isDone()
                     && roles.merge.request.getEpoch() == epoch
                     && !roles.merge.isStopped()
                     && among.containsAll(roles.merge.participants()));

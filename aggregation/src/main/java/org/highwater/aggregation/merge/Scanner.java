@@ -294,6 +294,7 @@ final class Scanner {
 
   /** Counts one shard's candidate keys for its reducer. */
   void onCandidates(int group, int shard, Parts candidates) {
+    merge.isNearlyDone = true;
     Scans request = requests.get(group);
     merge.runScans(
         requireNonNull(request).getShards(),

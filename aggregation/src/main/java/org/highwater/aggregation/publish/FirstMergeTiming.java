@@ -22,6 +22,12 @@ final class FirstMergeTiming {
   private final ReportLocations locations;
   private final ExpectedSwitches expected;
 
+  /** How many switches of the last closed epoch the view has whole. */
+  private int whole;
+
+  /** By the cluster's clock, when that last changed. */
+  private long wholeSinceMs;
+
   /**
    * By the newest epoch that was then overdue, {@link PeerMesh#totalSteadyMs} when a wait began.
    */
@@ -97,6 +103,23 @@ final class FirstMergeTiming {
                 isLarge(epoch)
                     ? Epochs.DEADLINE_MS - sinceCloseMs(epoch)
                     : leftMs - TimeBudget.SOLO_MERGE_MS);
+  }
+
+  /**
+   * Whether the seals of a small epoch have stopped coming before the cutoff. A large one has no
+   * processors to spare for a merge that may be in vain.
+   */
+  boolean hasTimeForProvisionalMerge(long epoch, BitSet available) {
+    long nowMs = mesh.time().nowMs();
+    if (available.cardinality() != whole || wholeSinceMs < Epochs.closeMs(epoch)) {
+      whole = available.cardinality();
+      wholeSinceMs = nowMs;
+    }
+    return whole > 0
+        && !isLarge(epoch)
+        && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS
+        && sinceCloseMs(epoch) >= budget.earliestCutoffMs()
+        && sinceCloseMs(epoch) < Math.min(budget.cutoffMs(), mesh.sinceOutageMs());
   }
 
   boolean isLarge(long epoch) {

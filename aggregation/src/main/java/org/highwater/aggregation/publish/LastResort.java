@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>A {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
+ * <p>A provisional merge has nearly every switch, so its answers go ahead of all these. A {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
  * percent of the switches, delay the merge, and make a revision necessary, whose load then makes
  * the next epoch late too.
  *
@@ -49,8 +49,10 @@ public final class LastResort {
    * Its merge is overdue, so this node makes answers alone, and proposes them in its turn.
    *
    * @param proposed the queries whose answer it has proposed
+   * @param provisionalWasReady whether provisional answers were all but made when it began. They
+   *     get two turns, which is a whole commit
    */
-  private record Preparing(SoloMerge solo, long sinceMs, Set<Long> proposed) implements State {}
+  private record Preparing(SoloMerge solo, long sinceMs, Set<Long> proposed, boolean provisionalWasReady) implements State {}
 
   /** It has its answers, or is better left to a whole merge. */
   private record Done() implements State {}
@@ -58,6 +60,7 @@ public final class LastResort {
   private final MergeDispatcher.Host host;
   private final TimeBudget budget;
   private final PeerMesh mesh;
+  private final MergeDispatcher merges;
   private final ReportLocations locations;
   private final SplittableRandom random;
   private final Counter partial;
@@ -82,12 +85,14 @@ public final class LastResort {
       MergeDispatcher.Host host,
       TimeBudget budget,
       PeerMesh mesh,
+      MergeDispatcher merges,
       ReportLocations locations,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
     this.budget = budget;
     this.mesh = mesh;
+    this.merges = merges;
     this.locations = locations;
     this.random = random;
     partial = proposals("some", metrics);
@@ -132,7 +137,7 @@ public final class LastResort {
     } else if (state instanceof Watching && !locations.isLarge(epoch, mesh.view().members())) {
       long maxBytes = TimeBudget.soloMergeBytes(host.workers().threads());
       SoloMerge solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
-      moveTo(new Preparing(solo, now, new HashSet<>()));
+      moveTo(new Preparing(solo, now, new HashSet<>(), merges.hasProvisionalAnswers(epoch)));
     }
     if (state instanceof Preparing preparing) {
       preparing.solo().scan();
@@ -176,7 +181,12 @@ public final class LastResort {
   private void propose(
       Preparing preparing, List<PlannedQuery> lacking, long overdueMs, long clusterMs) {
     SoloMerge from = preparing.solo();
-    if (overdueMs < 0 || overdueMs < (long) turn(from.catalog()) * TimeBudget.LAST_RESORT_TURN_MS) {
+    if (overdueMs < 0) {
+      return;
+    }
+    int turnsOfProvisional =
+        !merges.releaseProvisional(epoch) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
+    if (overdueMs < (long) Math.max(turn(from.catalog()), turnsOfProvisional) * TimeBudget.LAST_RESORT_TURN_MS) {
       return;
     }
     // Amid stalls the others' turns take longer, and no_data must not overtake their answers.
@@ -219,7 +229,7 @@ public final class LastResort {
     return first.equals(host.name()) ? 0 : holdsEnough.test(host.name()) && !isLeftOut() ? 1 : 2;
   }
 
-  /** It then cannot know what the view is about to propose. */
+  /** It then cannot know whether the view has provisional answers. */
   private boolean isLeftOut() {
     return !mesh.view().members().isEmpty() && !mesh.view().members().contains(host.name());
   }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.publish;
 
+import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -47,6 +48,11 @@ import org.slf4j.LoggerFactory;
  * last seal and the answers. This node only watches: it releases the merge from waiting for a
  * switch that will not come in time, and withdraws it if it would lack a switch that does.
  *
+ * <p>On starved processors, a merge that goes on only at the cutoff is too slow for the deadline.
+ * So while a small epoch waits for its last switches, one <em>provisional</em> merge makes answers
+ * over the others and holds them back. They are proposed at the cutoff if no switch has come since,
+ * and else only by the {@link LastResort}.
+ *
  * <p>There is one rule for recovery: if a participant fails or leaves the view, another merge is
  * started for the answers that are still missing. The first is left to run. It costs nothing while
  * it waits for a dead participant, and after a false suspicion it ends sooner than the second. The
@@ -85,10 +91,13 @@ public final class MergeScheduler {
   /** Before the close. A request has arrived by then over the longest way, with time to spare. */
   private static final int STAND_AHEAD_MS = 400;
 
-  /** What a merge is waiting for. It only moves from the first to the second. */
+  /** What a merge is waiting for. Its only move is a release, which makes it run. */
   private enum Stage {
     /** The switches that its request names as awaited, or a release. */
     STANDING,
+
+    /** A release, before it proposes its answers. */
+    PROVISIONAL,
 
     /** Only its participants and the log. */
     RUNNING
@@ -136,6 +145,8 @@ public final class MergeScheduler {
 
     /** The view in which a standing merge was last requested. */
     List<String> stoodIn = List.of();
+
+    boolean hadProvisionalMerge;
 
     /**
      * Whether its last revision may have left out windows, which may yet gain by the same switches.
@@ -225,6 +236,11 @@ public final class MergeScheduler {
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
     long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
+    // If another node answered in its place, a provisional merge would only hold the rows.
+    epochs
+        .subMap(lastClosed - 1, lastClosed)
+        .values()
+        .forEach(state -> provisional(state).ifPresent(attempt -> end(state, attempt)));
     lastLargeEpoch = timing.isLarge(lastClosed) ? lastClosed : lastLargeEpoch;
     // A node that has ceased to be the first still sees its own merges through.
     epochs
@@ -247,6 +263,7 @@ public final class MergeScheduler {
       return;
     }
     consider(lastClosed, catalog, now);
+    considerProvisional(lastClosed, catalog, now);
     if (sinceCloseMs(lastClosed + 1) >= -STAND_AHEAD_MS) {
       considerOpenEpoch(lastClosed + 1, catalog, now);
     }
@@ -372,9 +389,13 @@ public final class MergeScheduler {
         || mergesALargeEpoch;
   }
 
-  /** The oldest merge whose participants are all in the view. */
+  private static Optional<Attempt> provisional(EpochState state) {
+    return state.attempts.stream().filter(each -> each.stage == Stage.PROVISIONAL).findAny();
+  }
+
+  /** The oldest merge that is to give answers, and whose participants are all in the view. */
   private Optional<Attempt> viable(EpochState state) {
-    return state.attempts.stream().filter(this::isInView).findFirst();
+    return state.attempts.stream().filter(each -> each.stage != Stage.PROVISIONAL && isInView(each)).findFirst();
   }
 
   /** By query, the revision that is being made. */
@@ -485,13 +506,40 @@ public final class MergeScheduler {
   private void considerFirstAnswers(
       long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
     Trigger trigger = timing.trigger(epoch, catalog, available);
-    if (trigger != null) {
+    Attempt prepared = prepared(state, available);
+    if (trigger != null && prepared != null) {
+      release(epoch, prepared, trigger, available, now);
+    } else if (trigger != null) {
       List<PlannedQuery> queries = unanswered(epoch, catalog);
       start(epoch, state, trigger, queries, new Reports(available), epoch - 1, now);
     } else if (sinceCloseMs(epoch) < Epochs.DEADLINE_MS
         && !state.stoodIn.equals(mesh.view().members())) {
       // Part of a merge is done in vain when it is withdrawn, so now each view gets only one.
       stand(epoch, state, catalog, available, now);
+    }
+  }
+
+  /** The provisional merge, if it has exactly these switches and can end. */
+  private @Nullable Attempt prepared(EpochState state, BitSet available) {
+    return provisional(state)
+        .filter(each -> each.reports.switches().equals(available) && isInView(each))
+        .orElse(null);
+  }
+
+  private void considerProvisional(long epoch, Catalog catalog, long now) {
+    EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
+    List<String> view = mesh.view().members();
+    if (state.hadProvisionalMerge
+        || !watermark.isClosing(mesh.time().nowMs())
+        || merges.isMerging(epoch, view)
+        || viable(state).filter(each -> each.stage == Stage.RUNNING).isPresent()) {
+      return;
+    }
+    BitSet available = available(epoch, view, catalog);
+    if (timing.hasTimeForProvisionalMerge(epoch, available) && lacksAnswers(epoch, catalog)) {
+      state.hadProvisionalMerge = true;
+      List<PlannedQuery> queries = unanswered(epoch, catalog);
+      start(epoch, state, Trigger.PROVISIONAL, queries, new Reports(available), epoch - 1, now);
     }
   }
 
@@ -543,17 +591,23 @@ public final class MergeScheduler {
             && (trigger == null
                 ? asksTheRightQueries(epoch, attempt, catalog)
                 : includes(attempt.shares.delivered(), needed));
-    if (!suits) {
+    if (!suits || (trigger != null && prepared(state, available) != null)) {
       LOG.debug("Withdrew the merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
       end(state, attempt);
     } else if (trigger != null) {
-      attempt.stage = Stage.RUNNING;
-      attempt.startedMs = now;
-      count(trigger);
-      Release.Builder release = Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
-      release.setSwitches(needed.cardinality());
-      tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
+      release(epoch, attempt, trigger, needed, now);
     }
+  }
+
+  private void release(long epoch, Attempt attempt, Trigger trigger, BitSet switches, long now) {
+    attempt.stage = Stage.RUNNING;
+    attempt.startedMs = now;
+    count(trigger);
+    Release.Builder release =
+        Release.newBuilder()
+            .setWithinMs(timing.timeToDecodeMs(epoch))
+            .setSwitches(switches.cardinality());
+    tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
   }
 
   /** After the close it may have answered some of them already. */
@@ -633,10 +687,12 @@ public final class MergeScheduler {
             locations, epoch, view, reports.switches(), _ -> new BitSet(), timing.isLarge(epoch));
     Attempt attempt = new Attempt(random.nextLong(), shares, reports);
     attempt.queries = queries;
+    attempt.stage = trigger == Trigger.PROVISIONAL ? Stage.PROVISIONAL : Stage.RUNNING;
     attempt.isRevision = trigger == Trigger.REVISION || isExtension;
     count(trigger);
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
+            .setProvisional(attempt.stage == Stage.PROVISIONAL)
             .setRevision(attempt.isRevision)
             .setExtension(isExtension)
             .putAllEarlierMeasurements(reports.earlierMeasurements())
@@ -656,8 +712,10 @@ public final class MergeScheduler {
     attempt.startedMs = now;
     attempt.groupsLeft = MergeDispatcher.GROUPS;
     attempt.size = sizeOf(epoch, attempt.queries.size(), switches);
-    if (state.attempts.size() >= MAX_MERGES) {
-      end(state, state.attempts.getFirst());
+    List<Attempt> others =
+        state.attempts.stream().filter(each -> each.stage != Stage.PROVISIONAL).toList();
+    if (others.size() >= MAX_MERGES) {
+      end(state, others.getFirst());
     }
     state.attempts.add(attempt);
     state.revisableSinceMs = Long.MAX_VALUE;
