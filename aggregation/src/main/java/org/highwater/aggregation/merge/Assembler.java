@@ -23,6 +23,9 @@ import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.Partitioner;
+import org.highwater.aggregation.sketch.ScanGuesses;
+import org.highwater.aggregation.sketch.Shards;
+import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.window.Panes;
 import org.highwater.aggregation.window.UnsavedPanes;
 import org.highwater.core.answer.Answer;
@@ -73,12 +76,17 @@ final class Assembler {
     double unsampledPairs;
     boolean hasOutdated;
 
+    /** The lowest sampling level of any participant that has rows. */
+    int lowestLevel = Integer.MAX_VALUE;
+
     /** Whether it also has the outdated reports that are in no answer yet. */
     boolean isWider;
 
     void add(Declaration more) {
       sets.add(more.getContributors());
-      declared.add(ErrorSummary.parse(more.getDeclared()));
+      ErrorSummary theirs = ErrorSummary.parse(more.getDeclared());
+      declared.add(theirs);
+      lowestLevel = more.getWords() > 0 ? Math.min(lowestLevel, theirs.level()) : lowestLevel;
       hasOutdated |= isWider || more.getHasOutdated();
       words += more.getWords();
       unsampledPairs += more.getUnsampledPairs();
@@ -309,27 +317,68 @@ final class Assembler {
     return new AnswerBuilder.Wanted(query, wanted.revision(), wanted.previous(), base);
   }
 
-  /** Deals the scans' partitions over the group's shards, in turn. */
+  /**
+   * Gives each scan the place and shape of its guess if that suits it, and otherwise new ones after
+   * all the guesses.
+   */
   private Scans divide(List<Scan.Builder> planned, List<Total> totals) {
-    int shards =
-        totals.stream()
-            .mapToInt(this::partitionsOf)
-            .reduce(
-                partitionsFor(totals.stream().mapToLong(total -> total.words).sum()), Math::max);
-    Scans.Builder request = Scans.newBuilder().setShards(shards);
-    int nextShard = 0;
-    for (int i = 0; i < planned.size(); i++) {
-      Scan.Builder scan = planned.get(i);
-      Total total = totals.get(i);
-      int partitions = partitionsOf(total);
-      double mass = total.declared.countedMass(total.unsampledPairs) / partitions;
-      request.addScans(
-          scan.setPartitions(partitions)
-              .setFirstShard(nextShard)
-              .setBuckets(Sketch.sizeFor(mass, scan.getCutoff(), total.words / partitions)));
-      nextShard = (nextShard + partitions) % shards;
+    if (planned.isEmpty()) {
+      return Scans.getDefaultInstance();
     }
-    return request.build();
+    Scans guess = merge.guessFor(group);
+    Scans.Builder divided = Scans.newBuilder().setGuessedShards(guess.getShards());
+    Map<Long, Integer> guessed = new HashMap<>();
+    for (Scan each : guess.getScansList()) {
+      guessed.put(each.getQuery(), divided.getScansCount());
+      divided.addScans(each.toBuilder().setUnused(true));
+    }
+    int[] places = new int[planned.size()];
+    List<Scan> fresh = new ArrayList<>();
+    long freshWords = 0;
+    for (int i = 0; i < places.length; i++) {
+      Total total = totals.get(i);
+      Scan scan = shaped(planned.get(i), total);
+      Integer place = guessed.get(scan.getQuery());
+      if (place != null
+          && ScanGuesses.suits(
+              guess.getScans(place),
+              scan,
+              total.words,
+              total.lowestLevel,
+              total.declared.level())) {
+        Scan made = guess.getScans(place);
+        places[i] = place;
+        divided.setScans(
+            place,
+            scan.toBuilder()
+                .setGuessedCutoff(made.getGuessedCutoff())
+                .setFirstShard(made.getFirstShard())
+                .setPartitions(made.getPartitions())
+                .setBuckets(made.getBuckets()));
+      } else {
+        places[i] = guess.getScansCount() + fresh.size();
+        fresh.add(scan);
+        freshWords += total.words;
+      }
+    }
+    for (List<Asked> all : List.of(questions, ofWindows)) {
+      all.replaceAll(
+          each -> each.scan() < 0 ? each : new Asked(each.question(), places[each.scan()]));
+    }
+    int freshShards = Shards.countFor(fresh, partitionsFor(freshWords));
+    return divided
+        .addAllScans(Shards.deal(fresh, freshShards))
+        .setShards(guess.getShards() + freshShards)
+        .setBestShards(partitionsFor(totals.stream().mapToLong(total -> total.words).sum()))
+        .build();
+  }
+
+  private Scan shaped(Scan.Builder scan, Total total) {
+    int partitions = partitionsOf(total);
+    double mass = total.declared.countedMass(total.unsampledPairs) / partitions;
+    int buckets = Sketch.sizeFor(mass, scan.getCutoff(), total.words / partitions);
+    scan.setBestPartitions(partitions).setBestBuckets(buckets);
+    return scan.setPartitions(partitions).setBuckets(buckets).build();
   }
 
   private int partitionsOf(Total total) {
@@ -413,10 +462,11 @@ final class Assembler {
                     if (failure == null) {
                       note("committed");
                       LOG.debug(
-                          "Epoch {}, group {} in {} shards:{}",
+                          "Epoch {}, group {} in {} shards, {} of them guessed:{}",
                           merge.request.getEpoch(),
                           group,
                           scans.getShards(),
+                          scans.getGuessedShards(),
                           steps);
                       report(count);
                     } else {

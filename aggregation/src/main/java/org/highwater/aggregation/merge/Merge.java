@@ -45,6 +45,7 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
+import org.highwater.wire.message.Scans;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,7 +199,18 @@ final class Merge {
   }
 
   int groupOf(PlannedQuery query) {
-    return (int) (query.measurement().id() % request.getGroups());
+    return groupOf(query, request.getGroups());
+  }
+
+  static int groupOf(PlannedQuery query, int groups) {
+    return (int) (query.measurement().id() % groups);
+  }
+
+  /** The scans that the participants sketch as soon as they have declared. There may be none. */
+  Scans guessFor(int group) {
+    return group < request.getGuessesCount()
+        ? request.getGuesses(group)
+        : Scans.getDefaultInstance();
   }
 
   /**

@@ -14,12 +14,16 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.rows.Decoder;
+import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
@@ -152,6 +156,7 @@ public final class MergeDispatcher {
 
   final Precombiner precombiner;
 
+  private final ScanGuesses guesses = new ScanGuesses();
   private final Host host;
   private final LongPredicate awaitsCopies;
   private final Map<Long, WindowQueue> windowQueues = new LinkedHashMap<>();
@@ -249,7 +254,19 @@ public final class MergeDispatcher {
     }
   }
 
+  /** By group, the scans that a merge of these first answers is likely to need. */
+  public List<Scans> guessScans(List<PlannedQuery> queries) {
+    Map<Integer, List<PlannedQuery>> byGroup =
+        queries.stream().collect(Collectors.groupingBy(query -> Merge.groupOf(query, GROUPS)));
+    return IntStream.range(0, GROUPS)
+        .mapToObj(group -> guesses.guess(group, byGroup.getOrDefault(group, List.of())))
+        .toList();
+  }
+
   private void onScans(Roles roles, int group, Scans scans) {
+    if (!roles.merge.request.getRevision()) {
+      guesses.learn(roles.merge.request.getEpoch(), group, scans);
+    }
     roles.scanner.onScans(group, scans);
     for (int shard = 0; shard < scans.getShards(); shard++) {
       if (roles.merge.reducerOf(group, shard).equals(host.name())) {
@@ -304,7 +321,8 @@ public final class MergeDispatcher {
         || requests(epoch)
             .anyMatch(
                 request ->
-request.hasAwaited() && among.contains(request.getInitiator())
+                    request.hasAwaited()
+                        && among.contains(request.getInitiator())
                         && among.containsAll(request.getParticipantsList()));
   }
 
@@ -343,7 +361,8 @@ request.hasAwaited() && among.contains(request.getInitiator())
     return running.values().stream()
         .anyMatch(
             roles ->
-                !roles.isStanding && roles.merge.released.isDone()
+                !roles.isStanding
+                    && roles.merge.released.isDone()
                     && roles.merge.request.getEpoch() == epoch
                     && !roles.merge.isStopped()
                     && among.containsAll(roles.merge.participants()));

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.aggregation.rows.Buckets;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.MeasurementRows;
+import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.time.Epochs;
@@ -57,13 +58,18 @@ final class Precombiner {
   void onScans(Merge merge, Scans scans, double share) {
     for (Scan scan : merge.request.getRevision() ? List.<Scan>of() : scans.getScansList()) {
       Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
-      if (measurement.measure().isDistinct()
+      if (!scan.getUnused()
+          && measurement.measure().isDistinct()
           && share * (double) scan.getCutoff() >= MIN_SHARE_OF_CUTOFF
           && merge.rows.of(measurement).words() >= MIN_WORDS) {
         lastScans.put(
             measurement.id(),
             new LastScan(
-                merge.request.getEpoch(), measurement, scan, share, merge.request.getSeed()));
+                merge.request.getEpoch(),
+                measurement,
+                ScanGuesses.next(scan),
+                share,
+                merge.request.getSeed()));
       }
     }
   }

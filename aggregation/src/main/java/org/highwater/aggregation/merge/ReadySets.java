@@ -11,6 +11,7 @@ import org.highwater.aggregation.rows.Buckets;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.MeasurementRows;
 import org.highwater.aggregation.rows.Senders;
+import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.wire.message.Scan;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.window.PaneWriter;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.ListingCutoff;
@@ -78,8 +79,7 @@ final class Reducer {
           Integer.MAX_VALUE,
           () ->
               forEachScan(
-                  received,
-                  (scan, data) -> DividedTask.done(Sketch.candidates(data, scan.getBuckets()))),
+                  received, (scan, data) -> DividedTask.done(Sketch.candidates(data, scan))),
           candidates ->
               merge.sendToAll(
                   merge
@@ -92,7 +92,9 @@ final class Reducer {
       List<Part> received, BiFunction<Scan, List<byte[]>, DividedTask<ByteString>> reduce) {
     Map<Integer, List<Part>> byScan = new TreeMap<>();
     for (Part part : received) {
-      byScan.computeIfAbsent(part.getScan(), scan -> new ArrayList<>()).add(part);
+      if (!requireNonNull(request).getScans(part.getScan()).getUnused()) {
+        byScan.computeIfAbsent(part.getScan(), scan -> new ArrayList<>()).add(part);
+      }
     }
     List<DividedTask<List<Part>>> reduced = new ArrayList<>();
     byScan.forEach(

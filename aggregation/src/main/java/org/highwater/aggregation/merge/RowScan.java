@@ -13,6 +13,7 @@ import org.highwater.aggregation.rows.MeasurementRows;
 import org.highwater.aggregation.rows.RowFormat;
 import org.highwater.aggregation.rows.RowReader;
 import org.highwater.aggregation.rows.Senders;
+import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.frame.Summary;

@@ -13,6 +13,8 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.rows.Senders;
+import org.highwater.aggregation.sketch.Shards;
+import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.catalog.AnswerLog;
@@ -60,6 +62,8 @@ final class Scanner {
 
   /** By group. */
   private final Map<Integer, Scans> requests = new HashMap<>();
+
+  private final List<Runnable> awaitingScans = new ArrayList<>();
 
   private int waitingFor;
 
@@ -159,9 +163,11 @@ final class Scanner {
                   .setPremises(merge.premises)
                   .setFleetChangedMs(merge.fleetChangedMs())
                   .setPartitionSeed(merge.rows.schema().partitioner().seed()),
-          declarations ->
-              merge.send(
-                  merge.assemblerOf(group), merge.message(group, 0).setDeclarations(declarations)));
+          declarations -> {
+            merge.send(
+                merge.assemblerOf(group), merge.message(group, 0).setDeclarations(declarations));
+            sendSketches(group, merge.guessFor(group), 0);
+          });
     }
   }
 
@@ -263,11 +269,18 @@ final class Scanner {
             rows.senders().only(id -> !excluded.get(id)));
   }
 
-  /** Sketches each shard of a group for its reducer. */
+  /** Sketches the shards that no guess has covered. */
   void onScans(int group, Scans request) {
     requests.put(group, request);
     precombiner.onScans(merge, request, share);
-    for (int each = 0; each < request.getShards(); each++) {
+    sendSketches(group, request, request.getGuessedShards());
+    List<Runnable> waited = List.copyOf(awaitingScans);
+    awaitingScans.clear();
+    waited.forEach(Runnable::run);
+  }
+
+  private void sendSketches(int group, Scans request, int firstShard) {
+    for (int each = firstShard; each < request.getShards(); each++) {
       int shard = each;
       merge.runScans(
           request.getShards(),
@@ -281,9 +294,9 @@ final class Scanner {
   private List<DividedTask<List<Part>>> sketch(Scans request, int shard) {
     List<DividedTask<List<Part>>> parts = new ArrayList<>();
     for (int index = 0; index < request.getScansCount(); index++) {
-      Scan scan = request.getScans(index);
-      int partition = partitionIn(request, scan, shard);
-      if (partition < scan.getPartitions()) {
+      int partition = Shards.partitionIn(request, request.getScans(index), shard);
+      if (partition < request.getScans(index).getPartitions()) {
+        Scan scan = atOwnLevelIfGuessed(request.getScans(index));
         parts.add(
             merge.partsOf(
                 index, () -> DividedTask.done(List.of(rowsOf(scan).sketch(scan, partition)))));
@@ -292,12 +305,24 @@ final class Scanner {
     return parts;
   }
 
+  /** The merge's level will be the highest of any participant, so this one's leaves out nothing. */
+  private Scan atOwnLevelIfGuessed(Scan scan) {
+    return scan.getGuessedCutoff() == 0
+        ? scan
+        : scan.toBuilder().setLevel(rowsOf(scan).declared().level()).build();
+  }
+
   /** Counts one shard's candidate keys for its reducer. */
   void onCandidates(int group, int shard, Parts candidates) {
     merge.isNearlyDone = true;
     Scans request = requests.get(group);
+    if (request == null) {
+      // After a guess, a reducer's candidates can overtake the assembler's scans.
+      awaitingScans.add(() -> onCandidates(group, shard, candidates));
+      return;
+    }
     merge.runScans(
-        requireNonNull(request).getShards(),
+        request.getShards(),
         () -> count(request, shard, candidates),
         parts ->
             merge.sendParts(
@@ -308,7 +333,7 @@ final class Scanner {
     List<DividedTask<List<Part>>> parts = new ArrayList<>();
     for (Part each : candidates.getPartsList()) {
       Scan scan = request.getScans(each.getScan());
-      int partition = partitionIn(request, scan, shard);
+      int partition = Shards.partitionIn(request, scan, shard);
       parts.add(
           each.getFailed()
               ? DividedTask.done(List.of(each))
@@ -325,10 +350,5 @@ final class Scanner {
             partition,
             Sketch.bitsOf(candidates),
             precombiner.setsOf(merge.rows, measurement, partition));
-  }
-
-  /** Which of the scan's partitions the shard has; beyond the last if it has none. */
-  private static int partitionIn(Scans request, Scan scan, int shard) {
-    return Math.floorMod(shard - scan.getFirstShard(), request.getShards());
   }
 }

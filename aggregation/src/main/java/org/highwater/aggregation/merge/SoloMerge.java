@@ -20,6 +20,7 @@ import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.rows.Senders;
+import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.aggregation.window.Panes;

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>A provisional merge has nearly every switch, so its answers go ahead of all these. A {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
+ * <p>A provisional merge has nearly every switch, so its answers go ahead of all these. A
+ * {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
  * percent of the switches, delay the merge, and make a revision necessary, whose load then makes
  * the next epoch late too.
  *
@@ -52,7 +53,9 @@ public final class LastResort {
    * @param provisionalWasReady whether provisional answers were all but made when it began. They
    *     get two turns, which is a whole commit
    */
-  private record Preparing(SoloMerge solo, long sinceMs, Set<Long> proposed, boolean provisionalWasReady) implements State {}
+  private record Preparing(
+      SoloMerge solo, long sinceMs, Set<Long> proposed, boolean provisionalWasReady)
+      implements State {}
 
   /** It has its answers, or is better left to a whole merge. */
   private record Done() implements State {}
@@ -186,7 +189,9 @@ public final class LastResort {
     }
     int turnsOfProvisional =
         !merges.releaseProvisional(epoch) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
-    if (overdueMs < (long) Math.max(turn(from.catalog()), turnsOfProvisional) * TimeBudget.LAST_RESORT_TURN_MS) {
+    if (overdueMs
+        < (long) Math.max(turn(from.catalog()), turnsOfProvisional)
+            * TimeBudget.LAST_RESORT_TURN_MS) {
       return;
     }
     // Amid stalls the others' turns take longer, and no_data must not overtake their answers.

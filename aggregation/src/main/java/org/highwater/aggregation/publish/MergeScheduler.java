@@ -1,6 +1,5 @@
 package org.highwater.aggregation.publish;
 
-import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -35,6 +34,7 @@ import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Release;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -395,7 +395,9 @@ public final class MergeScheduler {
 
   /** The oldest merge that is to give answers, and whose participants are all in the view. */
   private Optional<Attempt> viable(EpochState state) {
-    return state.attempts.stream().filter(each -> each.stage != Stage.PROVISIONAL && isInView(each)).findFirst();
+    return state.attempts.stream()
+        .filter(each -> each.stage != Stage.PROVISIONAL && isInView(each))
+        .findFirst();
   }
 
   /** By query, the revision that is being made. */
@@ -723,6 +725,9 @@ public final class MergeScheduler {
     request.setEpoch(epoch).setInitiator(host.name());
     request.setSeed(random.nextLong()).setGroups(attempt.groupsLeft);
     attempt.shares.describe(request);
+    if (!attempt.isRevision) {
+      request.addAllGuesses(merges.guessScans(attempt.queries));
+    }
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     for (PlannedQuery query : attempt.queries) {
       request.addQueries(query.number());

@@ -202,7 +202,8 @@ public final class ReportNode {
             fleet::switchesAt,
             on.random().split(),
             metrics);
-    lastResort = new LastResort(host, on.budget(), mesh, merges, locations, on.random().split(), metrics);
+    lastResort =
+        new LastResort(host, on.budget(), mesh, merges, locations, on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
     clocksMs = heartbeatMs;

@@ -32,10 +32,10 @@ class LastResortTest {
   private static final int EPOCHS = 6;
 
   /** Not even a provisional merge ends in time if each of its tasks takes so long. */
-  private static final int HOPELESS_TASK_MS = 470;
+  private static final int HOPELESS_TASK_MS = 550;
 
   /** With these it mostly does, so it races with the last resort. */
-  private static final int BORDERLINE_TASK_MS = 400;
+  private static final int BORDERLINE_TASK_MS = 470;
 
   private Timeline timeline;
   private SimulatedCluster cluster;
@@ -47,7 +47,7 @@ class LastResortTest {
   }
 
   @Test
-  void soDoesOneThatAlmostEndsInTime() {
+  void aMergeThatAlmostEndsInTimeAlsoGivesWayToSomeSwitches() {
     assertThat(
             answersOvertakenOnTime(4, BORDERLINE_TASK_MS)
                 + answersOvertakenOnTime(7, BORDERLINE_TASK_MS))

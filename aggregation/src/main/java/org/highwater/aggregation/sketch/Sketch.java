@@ -1,10 +1,11 @@
-package org.highwater.aggregation.merge;
+package org.highwater.aggregation.sketch;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import org.highwater.wire.message.Scan;
 
 /**
  * Adds up the reports of one partition by a hash of their key: one row of a count-min sketch
@@ -19,7 +20,7 @@ import java.util.List;
  * here, and 8 between coordinators. The sketch's size and its rounding decide how many light keys
  * are counted along with the heavy ones, and never an answer.
  */
-final class Sketch {
+public final class Sketch {
   /** At two bytes each, so many fit in a core's second-level cache. */
   private static final int MAX_BUCKETS = 1 << 18;
 
@@ -28,6 +29,9 @@ final class Sketch {
 
   /** The cutoff, in a bucket's units. */
   private static final int FULL = 255 * 256;
+
+  /** A bucket that is full may hold any amount. It counts for this, which no others add up to. */
+  private static final int UNBOUNDED = 1 << 20;
 
   private final char[] buckets;
 
@@ -42,7 +46,7 @@ final class Sketch {
   /**
    * @param size a power of two
    */
-  Sketch(int size, long cutoff) {
+  public Sketch(int size, long cutoff) {
     buckets = new char[size];
 
     this.cutoff = Math.max(1, cutoff);
@@ -54,7 +58,7 @@ final class Sketch {
    * @param mass what all buckets will add up to
    * @param rows at least the number of reports, which limits the size since a mass may be a lie
    */
-  static int sizeFor(double mass, long cutoff, long rows) {
+  public static int sizeFor(double mass, long cutoff, long rows) {
     double wanted = Math.min(rows / 2.0, (mass / cutoff + (double) rows / FULL) / FILL);
     // Below some hundreds of buckets, too many light keys would share one with a heavy key.
     wanted = Math.max(wanted, Math.min(rows / 2.0, Long.SIZE * 16));
@@ -63,17 +67,17 @@ final class Sketch {
   }
 
   /** An amount as a fraction of the cutoff, rounded up, for {@link #add}. */
-  int fractionOf(long amount) {
+  public int fractionOf(long amount) {
     long shifted = (Math.min(amount, cutoff) + (1L << amountShift) - 1) >>> amountShift;
     return (int) ((shifted * scale + 0xffff_ffffL) >>> 32);
   }
 
-  void add(int bucket, int fraction) {
+  public void add(int bucket, int fraction) {
     buckets[bucket] = (char) Math.min(FULL, buckets[bucket] + fraction);
   }
 
   /** A byte for each bucket, in which 255 is the cutoff. */
-  ByteString toBytes() {
+  public ByteString toBytes() {
     byte[] bytes = new byte[buckets.length];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = (byte) ((buckets[i] + 255) >>> 8);
@@ -82,18 +86,30 @@ final class Sketch {
   }
 
   /** The buckets in which these sketches together reach the cutoff, as a bit set. */
-  static ByteString candidates(List<byte[]> sketches, int size) {
-    char[] sums = new char[size];
+  public static ByteString candidates(List<byte[]> sketches, int size) {
+    return candidates(sketches, size, 255);
+  }
+
+  /** The same for a scan, whose sketches may have been made by a guess at its cutoff. */
+  public static ByteString candidates(List<byte[]> sketches, Scan scan) {
+    double ratio =
+        scan.getGuessedCutoff() == 0 ? 1 : (double) scan.getCutoff() / scan.getGuessedCutoff();
+    return candidates(sketches, scan.getBuckets(), Math.clamp((long) (255 * ratio), 1, UNBOUNDED));
+  }
+
+  private static ByteString candidates(List<byte[]> sketches, int size, int least) {
+    int[] sums = new int[size];
     for (byte[] sketch : sketches) {
       for (int i = 0; i < size; i++) {
-        sums[i] = (char) (sums[i] + (sketch[i] & 0xff));
+        int amount = sketch[i] & 0xff;
+        sums[i] += amount + ((amount + 1) >>> 8) * UNBOUNDED;
       }
     }
     ByteBuffer bits = ByteBuffer.allocate(size / 8).order(ByteOrder.LITTLE_ENDIAN);
     for (int first = 0; first < size; first += Long.SIZE) {
       long word = 0;
       for (int i = 0; i < Long.SIZE; i++) {
-        word |= (long) ((254 - sums[first + i]) >>> 31) << i;
+        word |= (long) ((least - 1 - sums[first + i]) >>> 31) << i;
       }
       bits.putLong(word);
     }
@@ -101,7 +117,7 @@ final class Sketch {
   }
 
   /** Reads what {@link #candidates} wrote. */
-  static long[] bitsOf(ByteString candidates) {
+  public static long[] bitsOf(ByteString candidates) {
     long[] bits = new long[candidates.size() / Long.BYTES];
     candidates.asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(bits);
     return bits;
