@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -326,6 +327,27 @@ public final class PeerMesh implements Connection.Listener {
 
   public MembershipView view() {
     return detector.view();
+  }
+
+  /**
+   * The view's aggregators, and those that were left out only for being late: they have asked for
+   * no relief, and all of these still hear each other.
+   */
+  public List<String> aggregatorsAtWork() {
+    List<String> all = new ArrayList<>(view().members());
+    for (Member member : catalog.aggregators()) {
+      String other = member.name();
+      LinkState own = statements.lastOf(other);
+      if (!all.contains(other)
+          && reaches(other)
+          && own.getAsksFor() != LinkState.Absence.RELIEF
+          && all.stream().noneMatch(own.getSilentList()::contains)
+          && all.stream()
+              .noneMatch(each -> statements.lastOf(each).getSilentList().contains(other))) {
+        all.add(other);
+      }
+    }
+    return all;
   }
 
   /**

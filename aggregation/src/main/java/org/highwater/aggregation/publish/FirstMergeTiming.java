@@ -105,10 +105,7 @@ final class FirstMergeTiming {
                     : leftMs - TimeBudget.SOLO_MERGE_MS);
   }
 
-  /**
-   * Whether the seals of a small epoch have stopped coming before the cutoff. A large one has no
-   * processors to spare for a merge that may be in vain.
-   */
+  /** Whether the seals have stopped coming, and the cutoff is still ahead. */
   boolean hasTimeForProvisionalMerge(long epoch, BitSet available) {
     long nowMs = mesh.time().nowMs();
     if (available.cardinality() != whole || wholeSinceMs < Epochs.closeMs(epoch)) {
@@ -116,7 +113,6 @@ final class FirstMergeTiming {
       wholeSinceMs = nowMs;
     }
     return whole > 0
-        && !isLarge(epoch)
         && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS
         && sinceCloseMs(epoch) >= budget.earliestCutoffMs()
         && sinceCloseMs(epoch) < Math.min(budget.cutoffMs(), mesh.sinceOutageMs());

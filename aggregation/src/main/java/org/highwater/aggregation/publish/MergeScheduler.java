@@ -118,6 +118,9 @@ public final class MergeScheduler {
     /** When it was requested, or released. */
     long startedMs;
 
+    /** While it stands, when no switch was last known to have come to the wrong participant. */
+    long deliveredMs;
+
     boolean isRevision;
 
     /** By query, the revision that it makes of each window. */
@@ -337,7 +340,18 @@ public final class MergeScheduler {
   private boolean mayMerge(long epoch, EpochState state, long now) {
     return viable(state).isEmpty()
         && now >= state.restUntilMs
-        && !merges.hasMerge(epoch, mesh.view().members());
+        && !merges.hasMerge(epoch, mesh.view().members())
+        && !hasLargeMergeAtWork(epoch);
+  }
+
+  /**
+   * A participant that was held up for a moment stays out of the view for seconds, and still does
+   * its part. A second merge of a large epoch would lack its switches, and starve the first one.
+   */
+  private boolean hasLargeMergeAtWork(long epoch) {
+    return epoch == lastLargeEpoch
+        && sinceCloseMs(epoch) < Epochs.LENGTH_MS
+        && merges.isMerging(epoch, mesh.aggregatorsAtWork());
   }
 
   /**
@@ -528,10 +542,12 @@ public final class MergeScheduler {
         .orElse(null);
   }
 
+  /** A large epoch has no processors to spare for a merge that may be in vain. */
   private void considerProvisional(long epoch, Catalog catalog, long now) {
     EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
     List<String> view = mesh.view().members();
     if (state.hadProvisionalMerge
+        || epoch == lastLargeEpoch
         || !watermark.isClosing(mesh.time().nowMs())
         || merges.isMerging(epoch, view)
         || viable(state).filter(each -> each.stage == Stage.RUNNING).isPresent()) {
@@ -567,6 +583,7 @@ public final class MergeScheduler {
     Attempt attempt = new Attempt(random.nextLong(), shares, new Reports(shares.switches()));
     attempt.stage = Stage.STANDING;
     attempt.awaited = expected;
+    attempt.deliveredMs = now;
     attempt.queries = unanswered(epoch, catalog);
     state.stoodIn = view;
     MergeRequest.Builder request = MergeRequest.newBuilder().setAwaited(SwitchSets.write(expected));
@@ -588,11 +605,16 @@ public final class MergeScheduler {
     if (trigger != null) {
       needed.and(available);
     }
+    boolean isDelivered = trigger == null || includes(attempt.shares.delivered(), needed);
+    attempt.deliveredMs = isDelivered ? now : attempt.deliveredMs;
+    if (!isDelivered && now - attempt.deliveredMs < TimeBudget.HEARTBEAT_MS) {
+      // The news of a spare copy can overtake that of the same report at its home.
+      return;
+    }
     boolean suits =
-        includes(attempt.awaited, needed)
-            && (trigger == null
-                ? asksTheRightQueries(epoch, attempt, catalog)
-                : includes(attempt.shares.delivered(), needed));
+        isDelivered
+            && includes(attempt.awaited, needed)
+            && (trigger != null || asksTheRightQueries(epoch, attempt, catalog));
     if (!suits || (trigger != null && prepared(state, available) != null)) {
       LOG.debug("Withdrew the merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
       end(state, attempt);

@@ -61,8 +61,14 @@ final class ReportNodeFixture implements AnswerLog {
   /** While it is true, the workers of all nodes do nothing. */
   boolean workersStalled;
 
+  /** The node of this name is not ticked, so it sends no heartbeat. */
+  String paused = "";
+
   /** While it is true, the log commits no answer. */
   boolean dropsProposals;
+
+  /** How many answers have been proposed, dropped or not. */
+  int proposedAnswers;
 
   long finalizedBelowEpoch;
   boolean caughtUp = true;
@@ -226,7 +232,10 @@ final class ReportNodeFixture implements AnswerLog {
   void run(int forMs) {
     for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
       runTasks();
-      nodes.values().forEach(ReportNode::tick);
+      nodes.keySet().stream()
+          .filter(name -> !name.equals(paused))
+          .map(nodes::get)
+          .forEach(ReportNode::tick);
       runTasks();
     }
   }
@@ -308,6 +317,7 @@ final class ReportNodeFixture implements AnswerLog {
 
   @Override
   public CompletableFuture<Void> propose(List<Answer> proposed, Catalog madeBy) {
+    proposedAnswers += proposed.size();
     if (dropsProposals) {
       return new CompletableFuture<>();
     }
