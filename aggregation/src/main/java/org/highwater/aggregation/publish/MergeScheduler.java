@@ -746,7 +746,7 @@ public final class MergeScheduler {
 
     request.setEpoch(epoch).setInitiator(host.name());
     request.setSeed(random.nextLong()).setGroups(attempt.groupsLeft);
-    attempt.shares.describe(request);
+    attempt.shares.describe(request, host.log().catalog(), host.log()::isLeader);
     if (!attempt.isRevision) {
       request.addAllGuesses(merges.guessScans(attempt.queries));
     }

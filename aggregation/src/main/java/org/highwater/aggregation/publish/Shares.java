@@ -1,11 +1,16 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeRequest;
 
@@ -70,13 +75,38 @@ final class Shares {
     return delivered;
   }
 
-  /** In a large epoch, the participants reduce and assemble in proportion to their switches. */
-  void describe(MergeRequest.Builder request) {
+  /**
+   * One site reduces and assembles, so that scans and totals stay inside it. In a large epoch its
+   * participants do so in proportion to their switches.
+   */
+  void describe(MergeRequest.Builder request, Catalog catalog, Predicate<String> isLeader) {
+    String site = reducingSite(catalog, isLeader);
     byParticipant.forEach(
-        (participant, share) ->
-            request
-                .addParticipants(participant)
-                .addSwitches(SwitchSets.write(share))
-                .addWeights(isLarge ? Math.max(1, share.cardinality()) : 1));
+        (participant, share) -> {
+          int weight = isLarge ? Math.max(1, share.cardinality()) : 1;
+          request
+              .addParticipants(participant)
+              .addSwitches(SwitchSets.write(share))
+              .addWeights(catalog.siteOf(participant).equals(site) ? weight : 0);
+        });
+  }
+
+  /**
+   * That of the log's leader, which the proposals then need not leave. If it has no participant or
+   * there is no leader, it is the site with the most switches.
+   */
+  private String reducingSite(Catalog catalog, Predicate<String> isLeader) {
+    Map<String, Integer> switchesBySite = new TreeMap<>();
+    byParticipant.forEach(
+        (name, share) ->
+            switchesBySite.merge(catalog.siteOf(name), share.cardinality(), Integer::sum));
+    return catalog.members().stream()
+        .filter(member -> isLeader.test(member.name()))
+        .map(Member::site)
+        .filter(switchesBySite::containsKey)
+        .findAny()
+        .orElseGet(
+            () ->
+                Collections.max(switchesBySite.entrySet(), Map.Entry.comparingByValue()).getKey());
   }
 }

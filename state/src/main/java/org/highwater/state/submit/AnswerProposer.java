@@ -39,9 +39,10 @@ public final class AnswerProposer implements AnswerLog {
 
   /**
    * On loopback, 1 did as well (journal/answer-delivery.md). More keep a proposal from waiting for
-   * the round trips of the one before.
+   * the round trips of the one before. One coordinator may assemble all twelve groups of an epoch,
+   * and some of those have windows too.
    */
-  private static final int MAX_IN_FLIGHT = 4;
+  private static final int MAX_IN_FLIGHT = 16;
 
   /** Batches that have waited share a command up to this size. Chosen by hand. */
   private static final int MAX_COMMAND_BYTES = 1 << 20;
