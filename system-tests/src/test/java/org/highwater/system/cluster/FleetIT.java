@@ -36,6 +36,7 @@ class FleetIT {
             "--coordinators",
             address,
             "--round-trip-ms=90",
+            "--sites=3",
             "--profile",
             "demo,switches=5")
         .succeeds();
@@ -60,7 +61,7 @@ class FleetIT {
     highwater("lab", "fleet", "wait", "--dir", copy).succeeds();
     assertThat(a.resolve("coordinators/coordinator-0.yaml"))
         .content()
-        .contains("round_trip_ms: 90");
+        .contains("round_trip_ms: 90", "site: site-0");
 
     assertThat(highwater("lab", "fleet", "usage", "--data", b).succeeds())
         .startsWith("2 switch processes");
