@@ -129,14 +129,15 @@ final class FailureDetector {
   /**
    * @param inTouch whether this node's copy of the log is current
    * @param starved whether its workers do not start urgent tasks in time
+   * @param mayRejoin whether an absence that has had its time may end now
    */
-  void judge(boolean inTouch, boolean starved, long now) {
+  void judge(boolean inTouch, boolean starved, boolean mayRejoin, long now) {
     judgedMs = now;
     LinkState.Builder own = LinkState.newBuilder().setName(name).setIncarnation(incarnation);
     peers.values().forEach(peer -> judgeLink(peer, own, now));
     majority.count(self, peers.values(), now);
     monitor.describe(starved, now, own);
-    reviewAbsence(starved, now);
+    reviewAbsence(starved, mayRejoin, now);
     own.setSteadyMs(majority.steadyForMs()).setLog(standingOfLog(inTouch, now)).setAsksFor(absence);
     statements.setOwn(own.build());
     updateView(now);
@@ -207,12 +208,12 @@ final class FailureDetector {
     return inTouch ? LinkState.Log.CURRENT : LinkState.Log.UNSURE;
   }
 
-  private void reviewAbsence(boolean starved, long now) {
+  private void reviewAbsence(boolean starved, boolean mayRejoin, long now) {
     // A narrow link is this node's own fault only if the others could take over its switches.
     boolean linksShort = statements.areTooMany(LoadMonitor::isShortOfLink, now);
     if (starved || (!linksShort && (link.isTooNarrow() || holdsUpMerges(now)))) {
       askFor(absence == LinkState.Absence.HOLD_DOWN ? absence : LinkState.Absence.RELIEF, now);
-    } else if (now >= absentUntilMs
+    } else if ((now >= absentUntilMs && mayRejoin)
         || (linksShort
             && absence == LinkState.Absence.RELIEF
             && !LoadMonitor.isShortOfProcessors(statements.own()))) {

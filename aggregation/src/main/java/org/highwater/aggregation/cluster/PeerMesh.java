@@ -236,7 +236,7 @@ public final class PeerMesh implements Connection.Listener {
     firstOpenEpoch = firstOpen;
     if (isDue()) {
       judgeAtMs = now + JUDGE_EVERY_MS;
-      judge(inTouch, starved, now);
+      judge(closing, inTouch, starved, now);
     }
     copies.send(closing, now);
   }
@@ -251,12 +251,12 @@ public final class PeerMesh implements Connection.Listener {
     return now >= judgeAtMs || detector.isUnsettled(now);
   }
 
-  private void judge(boolean inTouch, boolean starved, long now) {
+  private void judge(boolean closing, boolean inTouch, boolean starved, long now) {
     link.tick(
         peers.values().stream().map(peer -> peer.delay).toList(), copies.areHeldBack(now), now);
     copies.limitArrivals(isBehindSwitches() ? 0 : link.copyBytesPerSecond(now), now);
     peers.values().forEach(peer -> peer.keepConnected(dialer, now));
-    detector.judge(inTouch, starved, now);
+    detector.judge(inTouch, starved, isBetweenMerges(closing), now);
     copies.setView(view());
     disks.count(catalog.members(), this::reaches, this::hasCurrentLog);
     time.update(catalog, majority.steadyForMs());
@@ -265,6 +265,15 @@ public final class PeerMesh implements Connection.Listener {
           majority.steadyForMs() < REPAIR_WAIT_MS
               && peers.values().stream().anyMatch(peer -> peer.owesRepairs && isAlive(peer, now));
     }
+  }
+
+  /**
+   * A coordinator that joins the view has a first merge begin anew, and brings copies and revisions
+   * with it. So it joins after one epoch's answers, and well before the next close.
+   */
+  private boolean isBetweenMerges(boolean closing) {
+    long nowMs = time.nowMs();
+    return !closing && Epochs.closeMs(Epochs.at(nowMs)) - nowMs > TimeBudget.UPLINK_WINDOW_MS;
   }
 
   /** A third coordinator may tell of it before its own connections are up. */
