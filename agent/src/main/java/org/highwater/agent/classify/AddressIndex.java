@@ -149,18 +149,31 @@ final class AddressIndex implements FieldIndex {
    * example in a block that filters divide is recognized by a prefix.
    */
   @Override
-  public List<Likeness> likenessTo(RecordBatch batch, int row, int interval, BitSet others) {
+  public List<Likeness> wideLikeness(RecordBatch batch, int row, int interval, BitSet others) {
     boolean v6 = Header.isV6(batch.header[row]);
-    Function<RecordBatch, long[]> highs = each -> source ? each.srcHigh : each.dstHigh;
-    Function<RecordBatch, long[]> lows = each -> source ? each.srcLow : each.dstLow;
-    long high = highs.apply(batch)[row];
-    long low = lows.apply(batch)[row];
-    int end = v6 ? intervals() : v4Intervals;
+    Function<RecordBatch, long[]> column = v6 ? this::highs : this::lows;
     int shift = (v6 ? Long.SIZE : Integer.SIZE) - Character.SIZE;
     BitSet blocks = blocksOf(others, v6, shift);
-    if (!blocks.get((int) ((v6 ? high : low) >>> shift))) {
-      return List.of(new Likeness.OutsideSet(v6 ? highs : lows, shift, blocks));
-    }
+    return blocks.get((int) (column.apply(batch)[row] >>> shift))
+        ? narrowLikeness(batch, row, interval)
+        : List.of(new Likeness.OutsideSet(column, shift, blocks));
+  }
+
+  private long[] highs(RecordBatch batch) {
+    return source ? batch.srcHigh : batch.dstHigh;
+  }
+
+  private long[] lows(RecordBatch batch) {
+    return source ? batch.srcLow : batch.dstLow;
+  }
+
+  /** The widest prefix around the example that lies within its interval. */
+  @Override
+  public List<Likeness> narrowLikeness(RecordBatch batch, int row, int interval) {
+    boolean v6 = Header.isV6(batch.header[row]);
+    long high = highs(batch)[row];
+    long low = lows(batch)[row];
+    int end = v6 ? intervals() : v4Intervals;
     for (int length = 0; ; length++) {
       long highMask = Prefix.highMask(v6, length);
       long lowMask = Prefix.lowMask(v6, length);
@@ -170,8 +183,8 @@ final class AddressIndex implements FieldIndex {
       if (beginsBy(interval, first.high, first.low)
           && (interval + 1 == end || !beginsBy(interval + 1, last.high, last.low))) {
         return Stream.of(
-                new Likeness.SameBits(highs, highMask, high),
-                new Likeness.SameBits(lows, lowMask, low))
+                new Likeness.SameBits(this::highs, highMask, high),
+                new Likeness.SameBits(this::lows, lowMask, low))
             .filter(same -> same.mask() != 0)
             .map(Likeness.class::cast)
             .toList();
@@ -200,8 +213,8 @@ final class AddressIndex implements FieldIndex {
 
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
-    long[] highs = source ? batch.srcHigh : batch.dstHigh;
-    long[] lows = source ? batch.srcLow : batch.dstLow;
+    long[] highs = highs(batch);
+    long[] lows = lows(batch);
     putV6Keys(highs, v6Base, v6Shift, from, to, numbers);
     putV4Keys(batch.header, lows, from, to, numbers);
     trie.lookUp(numbers, from, to);

@@ -1,7 +1,7 @@
 package org.highwater.agent.classify;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -160,19 +160,34 @@ public final class Classifier {
     return IntStream.of(filtersOfClass.get(someClass));
   }
 
-  /** A record that all of these recognize has the example's family, and its classes. */
+  /**
+   * A record that all of these recognize has the example's family, and its classes. They are chosen
+   * to suit the example's batch.
+   */
   public List<Likeness> likenessTo(RecordBatch batch, int row) {
     List<Likeness> all = new ArrayList<>();
-    all.add(new Likeness.SameBits(each -> each.header, Header.V6, batch.header[row]));
     int[] numbers = new int[RecordBatch.CAPACITY];
     int[] rest = new int[RecordBatch.CAPACITY + Lanes.PADDING];
     for (FieldIndex index : indexes) {
       if (index != null) {
         index.lookUp(batch, row, row + 1, numbers, rest);
-        BitSet others = index.unlike(numbers[row], testedFields.length);
-        all.addAll(index.likenessTo(batch, row, numbers[row], others));
+        int own = numbers[row];
+        List<Likeness> narrow = index.narrowLikeness(batch, row, own);
+        all.addAll(
+            Likeness.fitMostOf(narrow, batch)
+                ? narrow
+                : index.wideLikeness(batch, row, own, index.unlike(own, testedFields.length)));
       }
     }
+    // One loop compares all the bits of the header.
+    long headerMask = Header.V6;
+    for (Iterator<Likeness> each = all.iterator(); each.hasNext(); ) {
+      if (each.next() instanceof Likeness.SameBits same && same.column().equals(Likeness.HEADERS)) {
+        headerMask |= same.mask();
+        each.remove();
+      }
+    }
+    all.add(Likeness.ofHeader(headerMask, batch.header[row]));
     return all;
   }
 

@@ -25,12 +25,17 @@ interface FieldIndex {
   void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest);
 
   /**
-   * What recognizes the records that this field cannot tell from an example.
+   * Recognizes records that this field cannot tell from an example, as many as it can.
    *
    * @param interval the example's
    * @param others the intervals in which some filter decides otherwise than there
    */
-  default List<Likeness> likenessTo(RecordBatch batch, int row, int interval, BitSet others) {
+  default List<Likeness> wideLikeness(RecordBatch batch, int row, int interval, BitSet others) {
+    return narrowLikeness(batch, row, interval);
+  }
+
+  /** The same in the least time, for records that hardly differ from the example in this field. */
+  default List<Likeness> narrowLikeness(RecordBatch batch, int row, int interval) {
     return List.of(new Likeness.SameInterval(this, interval));
   }
 

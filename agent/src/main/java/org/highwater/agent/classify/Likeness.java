@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Function;
@@ -13,6 +15,21 @@ import org.highwater.core.flow.RecordBatch;
 public sealed interface Likeness {
   /** Makes the mark of each other record negative. */
   void markOthers(RecordBatch batch, long[] marks);
+
+  /** The column of headers. */
+  Function<RecordBatch, long[]> HEADERS = batch -> batch.header;
+
+  /** The records whose header has the example's bits under a mask. */
+  static SameBits ofHeader(long mask, long example) {
+    return new SameBits(HEADERS, mask, example);
+  }
+
+  /** Whether all of these together recognize seven eighths of a batch. */
+  static boolean fitMostOf(List<Likeness> all, RecordBatch batch) {
+    long[] marks = new long[batch.size];
+    all.forEach(each -> each.markOthers(batch, marks));
+    return 8 * LongStream.of(marks).filter(mark -> mark < 0).count() <= batch.size;
+  }
 
   /** The records whose column has the example's bits under a mask. */
   record SameBits(Function<RecordBatch, long[]> column, long mask, long example)

@@ -79,11 +79,16 @@ final class PortIndex implements FieldIndex {
   }
 
   @Override
-  public List<Likeness> likenessTo(RecordBatch batch, int row, int interval, BitSet others) {
+  public List<Likeness> narrowLikeness(RecordBatch batch, int row, int interval) {
+    return List.of(Likeness.ofHeader((PORTS - 1L) << shift, batch.header[row]));
+  }
+
+  @Override
+  public List<Likeness> wideLikeness(RecordBatch batch, int row, int interval, BitSet others) {
     BitSet ports = new BitSet(PORTS);
     others.stream()
         .forEach(at -> ports.set(starts[at], at + 1 < starts.length ? starts[at + 1] : PORTS));
-    return List.of(new Likeness.OutsideSet(each -> each.header, shift, ports));
+    return List.of(new Likeness.OutsideSet(Likeness.HEADERS, shift, ports));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.highwater.agent.classify;
 
+import org.highwater.core.query.Field;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.Header;
@@ -55,6 +56,12 @@ final class ProtocolIndex implements FieldIndex {
   @Override
   public int[] edgesOf(int filter) {
     return edges[filter];
+  }
+
+  @Override
+  public List<Likeness> narrowLikeness(RecordBatch batch, int row, int interval) {
+    long mask = Header.maskOf(Field.PROTO) | (long) flagMask << Header.FLAGS_SHIFT;
+    return List.of(Likeness.ofHeader(mask, batch.header[row]));
   }
 
   @Override

@@ -140,15 +140,25 @@ final class LiveLink implements RecordSource {
     Arrays.fill(batch.timeMs, timeMs);
     Arrays.fill(batch.srcHigh, 0);
     Arrays.fill(batch.dstHigh, 0);
-    Arrays.fill(batch.packets, 1);
-    for (int i = 0; i < usualInFloodedBatch && nextMs() == timeMs; i++) {
+    if (batch.packets[ROWS - 1] != 1) {
+      Arrays.fill(batch.packets, 1);
+    }
+    for (int i = 0; i < usualInFloodedBatch; i++) {
       if (mixedRow == mixed.size) {
+        if (usual.nextMs() != timeMs) {
+          break;
+        }
         usual.read(mixed);
         mixedRow = 0;
       }
       // An odd step visits each row once.
-      batch.size = (floodAt / ROWS + 97 * i) % ROWS;
-      batch.add(mixed, mixedRow++);
+      int row = (floodAt / ROWS + 97 * i) & (ROWS - 1);
+      batch.srcHigh[row] = mixed.srcHigh[mixedRow];
+      batch.srcLow[row] = mixed.srcLow[mixedRow];
+      batch.dstHigh[row] = mixed.dstHigh[mixedRow];
+      batch.dstLow[row] = mixed.dstLow[mixedRow];
+      batch.header[row] = mixed.header[mixedRow];
+      batch.bytes[row] = mixed.bytes[mixedRow++];
     }
     batch.size = ROWS;
   }

@@ -29,6 +29,10 @@ import picocli.CommandLine.Option;
 @Command(name = "LiveLinkBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class LiveLinkBenchmark implements Callable<Integer> {
   private static final long FIRST_EPOCH = 1;
+
+  /** The clock begins so long before the first epoch. */
+  private static final long LEAD_MS = 1_000;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   @Mixin LinkOptions options = new LinkOptions();
@@ -42,7 +46,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
   @Option(names = "--flood", description = "After the warm-up: ${COMPLETION-CANDIDATES}.")
   LiveLink.Flood flood = LiveLink.Flood.NONE;
 
-  @Option(names = "--slower", description = "The clock runs so many times slower than real time.")
+  @Option(names = "--slower", description = "After the warm-up, the clock is so many times slower.")
   int slower = 1;
 
   @Option(
@@ -67,11 +71,10 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
             .execute(arguments));
   }
 
-  /** The clock begins a second before the first epoch. */
   private final class SlowedClock implements Clock {
     @Override
     public long unixMs() {
-      return Epochs.startMs(FIRST_EPOCH) - 1_000 + monotonicMs();
+      return Epochs.startMs(FIRST_EPOCH) - LEAD_MS + monotonicMs();
     }
 
     @Override
@@ -81,7 +84,9 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
 
     @Override
     public long monotonicNanos() {
-      return (System.nanoTime() - beganNs) / slower;
+      long warmUpNs = (LEAD_MS + (long) warmUp * Epochs.LENGTH_MS) * 1_000_000;
+      long realNs = System.nanoTime() - beganNs;
+      return Math.min(realNs, warmUpNs + Math.ceilDiv(realNs - warmUpNs, slower));
     }
   }
 
@@ -117,7 +122,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
     long[] allNs = new long[gateNs.length];
     for (int shown = 0, timed = 0; shown < last; ) {
       coordinator.speak(clock.unixMs());
-      LockSupport.parkNanos(node.poll() * slower * 1_000_000);
+      LockSupport.parkNanos(node.poll() * (timed < warmUp ? 1 : slower) * 1_000_000);
       if (Epochs.at(clock.unixMs()) > timed + FIRST_EPOCH) {
         gateNs[++timed] = processorNs(GateThread.NAME::equals);
         allNs[timed] = processorNs(name -> true);
@@ -143,7 +148,9 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
 
   private void print(int epoch, LiveLink.Ring seen, long gateNs, long allNs, StatsMessage stats) {
     boolean told = stats.getEpoch() == epoch;
-    double gateCores = gateNs / 1e6 / Epochs.LENGTH_MS;
+    double eachNs = (double) gateNs / (double) Math.max(1, seen.packets - seen.dropped);
+    // What it would take for the dropped packets too.
+    double gateCores = eachNs * (double) seen.packets / 1e6 / Epochs.LENGTH_MS;
     System.out.printf(
         "epoch %d: %.1f million packets a second; %d dropped, at most %d in the ring;"
             + " the gate %.2f cores (%.1f ns), all threads %.2f; %s%n",
@@ -152,7 +159,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
         seen.dropped,
         seen.mostWaiting,
         gateCores,
-        (double) gateNs / (double) Math.max(1, seen.packets - seen.dropped),
+        eachNs,
         allNs / 1e6 / Epochs.LENGTH_MS,
         !told
             ? "its statistics did not come"

@@ -1,9 +1,13 @@
 package org.highwater.agent.count.account;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;
 
 /** The whole traffic of some rows of a batch. */
 public final class BatchTotals {
+  private static final long[] ONES = LongStream.generate(() -> 1).limit(RecordBatch.CAPACITY).toArray();
+
   public int records;
   public long bytes;
   public long packets;
@@ -14,12 +18,12 @@ public final class BatchTotals {
   boolean singlePackets;
 
   public void addUp(RecordBatch batch, int from, int to) {
-    long packetBits = addBits(batch.packets, from, to);
+    singlePackets = Arrays.equals(batch.packets, from, to, ONES, from, to);
     records = to - from;
     bytes = add(batch.bytes, from, to);
-    packets = add(batch.packets, from, to);
+    packets = singlePackets ? records : add(batch.packets, from, to);
+    long packetBits = singlePackets ? 1 : addBits(batch.packets, from, to);
     weightBits = packetBits | addBits(batch.bytes, from, to);
-    singlePackets = packetBits == 1 && packets == records;
   }
 
   /** Whether every record's bytes and packets fit so many bits. */
