@@ -1,10 +1,10 @@
 package org.highwater.agent.classify;
 
-import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.flow.RecordBatch;
 

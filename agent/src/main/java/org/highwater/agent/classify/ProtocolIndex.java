@@ -1,10 +1,10 @@
 package org.highwater.agent.classify;
 
-import org.highwater.core.query.Field;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 
 /**

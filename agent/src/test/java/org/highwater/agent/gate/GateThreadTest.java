@@ -61,6 +61,9 @@ class GateThreadTest {
   private final RecordBatch batch = new RecordBatch();
   private final GatedRows rows = new GatedRows();
 
+  /** The number of the next batch. */
+  private long expected;
+
   @AfterEach
   void stop() {
     gate.stop();
@@ -70,7 +73,7 @@ class GateThreadTest {
   void deliversAllInOrderBeforeAFailureAndNeverSaysThatAnUnreadTimeIsComplete() {
     readUntil(BATCHES);
 
-    assertThatThrownBy(() -> readUntil(1)).hasMessage("damaged");
+    assertThatThrownBy(() -> readUntil(BATCHES + 1)).hasMessage("damaged");
   }
 
   @Test
@@ -89,12 +92,13 @@ class GateThreadTest {
     readUntil(1_000);
 
     assertThat(gate.rewind()).isTrue();
+    expected = 0;
 
     readUntil(1_000);
   }
 
   private void readUntil(int batches) {
-    for (long expected = 0; expected < batches; ) {
+    while (expected < batches) {
       gate.read(batch, rows);
       if (batch.size == 0) {
         assertThat(gate.completeUntilMs()).isLessThanOrEqualTo(expected);

@@ -6,7 +6,8 @@ import org.highwater.core.flow.RecordBatch;
 
 /** The whole traffic of some rows of a batch. */
 public final class BatchTotals {
-  private static final long[] ONES = LongStream.generate(() -> 1).limit(RecordBatch.CAPACITY).toArray();
+  private static final long[] ONES =
+      LongStream.generate(() -> 1).limit(RecordBatch.CAPACITY).toArray();
 
   public int records;
   public long bytes;
