@@ -101,9 +101,10 @@ final class EpochSample {
     }
 
     private int[] rowsOf(TrafficSample sample) {
-      return IntStream.of(sample.select(filter, lists))
-          .filter(row -> includesSwitch.test(sample.switchOf[row]))
-          .toArray();
+      int[] rows = sample.select(filter, lists);
+      return filter.device().isEmpty()
+          ? rows
+          : IntStream.of(rows).filter(row -> includesSwitch.test(sample.switchOf[row])).toArray();
     }
 
     /** The large records themselves, or the uniform sample's estimate less a standard error. */

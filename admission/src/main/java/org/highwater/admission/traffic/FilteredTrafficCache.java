@@ -1,5 +1,6 @@
 package org.highwater.admission.traffic;
 
+import org.highwater.core.query.Filter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -39,11 +40,7 @@ public final class FilteredTrafficCache {
 
   /** By the newest version of each prefix list that it uses. */
   public FilteredTraffic of(Measurement measurement, Plan plan) {
-    Map<String, PrefixList> lists = new HashMap<>();
-    for (String name : measurement.filter().listNames()) {
-      lists.put(name, plan.newestList(name).map(ListVersion::content).orElse(PrefixList.EMPTY));
-      tables.add(lists.get(name).table());
-    }
+    Map<String, PrefixList> lists = listsOf(measurement.filter(), plan);
     Measurement shape =
         new Measurement(0, measurement.filter(), measurement.key(), measurement.measure(), false);
     synchronized (recent) {
@@ -57,5 +54,19 @@ public final class FilteredTrafficCache {
       recent.put(new View(shape, lists), matching);
     }
     return matching;
+  }
+
+  /** How many of the sampled records pass the filter, at whichever switch. */
+  public int sampledRecords(Filter filter, Plan plan) {
+    return snapshot.recordSample.select(filter, listsOf(filter, plan)).length;
+  }
+
+  private Map<String, PrefixList> listsOf(Filter filter, Plan plan) {
+    Map<String, PrefixList> lists = new HashMap<>();
+    for (String name : filter.listNames()) {
+      lists.put(name, plan.newestList(name).map(ListVersion::content).orElse(PrefixList.EMPTY));
+      tables.add(lists.get(name).table());
+    }
+    return lists;
   }
 }

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.HashMap;
 import org.highwater.admission.Shortage;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The switches whose kind of input does not show some of a packet's fields, such as its flags. */
 public final class LackingFields {
-  private final Map<Integer, Integer> byDevice = new TreeMap<>();
+  /** By the set of fields that they lack. A fleet has only a few kinds of input. */
+  private final Map<Integer, BitSet> switches = new HashMap<>();
 
   /**
    * @param bySwitch each switch's statistics messages, newest first
@@ -23,25 +24,31 @@ public final class LackingFields {
   LackingFields(List<List<TrafficStats>> bySwitch) {
     for (List<TrafficStats> all : bySwitch) {
       if (!all.isEmpty() && all.get(0).input().lackingFields() != UnknownFields.NONE) {
-        byDevice.put(all.get(0).device(), all.get(0).input().lackingFields());
+        thoseLacking(all.get(0).input().lackingFields()).set(all.get(0).device());
       }
     }
   }
 
+  private BitSet thoseLacking(int fields) {
+    return switches.computeIfAbsent(fields, _ -> new BitSet());
+  }
+
   void addAll(LackingFields other, DeviceSet among) {
-    other.byDevice.forEach(
-        (device, fields) -> {
-          if (among.contains(device)) {
-            byDevice.merge(device, fields, (old, more) -> old | more);
-          }
-        });
+    other.switches.forEach(
+        (fields, ids) -> thoseLacking(fields).or(DeviceSet.copyOf(ids).intersect(among).toBitSet()));
   }
 
   /** The switches that cannot serve the query. */
   public DeviceSet unfitFor(Query query) {
-    BitSet ids = new BitSet();
-    byDevice.keySet().forEach(device -> ids.set(device, lacking(query, device) != 0));
-    return DeviceSet.copyOf(ids);
+    int read = UnknownFields.readBy(query);
+    BitSet unfit = new BitSet();
+    switches.forEach(
+        (fields, ids) -> {
+          if ((fields & read) != 0) {
+            ids.stream().filter(query.filter()::includesDevice).forEach(unfit::set);
+          }
+        });
+    return DeviceSet.copyOf(unfit);
   }
 
   /** Null if every switch can serve it. */
@@ -64,6 +71,10 @@ public final class LackingFields {
   }
 
   private int lacking(Query query, int device) {
-    return byDevice.getOrDefault(device, UnknownFields.NONE) & UnknownFields.readBy(query, device);
+    return UnknownFields.readBy(query)
+        & switches.entrySet().stream()
+            .filter(kind -> kind.getValue().get(device))
+            .mapToInt(Map.Entry::getKey)
+            .reduce(UnknownFields.NONE, (some, more) -> some | more);
   }
 }

@@ -1,6 +1,5 @@
 package org.highwater.admission.traffic;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -28,7 +27,7 @@ final class SampleAddressIndex {
       entries[row] =
           lead(v6, sample.high(row, address), sample.low(row, address)) << ROW_BITS | row;
     }
-    LongArrays.radixSort(entries);
+    Arrays.sort(entries);
   }
 
   /** The rows whose address is in any of the prefixes. */

@@ -302,7 +302,7 @@ public final class TrafficSnapshot {
 
   /** Whether the filter includes the switch with this index in the samples. */
   boolean includesSwitch(Filter filter, int index) {
-    return includes(filter, peaks.get(index));
+    return filter.device().isEmpty() || includes(filter, peaks.get(index));
   }
 
   /** Traffic that is only expected could be at any switch. */

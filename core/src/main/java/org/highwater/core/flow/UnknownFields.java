@@ -62,10 +62,12 @@ public final class UnknownFields {
 
   /** Those on which the query's answer depends at this switch. */
   public static int readBy(Query query, int device) {
+    return query.filter().includesDevice(device) ? readBy(query) : NONE;
+  }
+
+  /** The same at any switch that the query includes. */
+  public static int readBy(Query query) {
     Filter filter = query.filter();
-    if (!filter.includesDevice(device)) {
-      return NONE;
-    }
     return routingReadBy(query)
         | (filter.readsFlags() ? TCP_FLAGS : NONE)
         | (!filter.srcPort().isEmpty() || groups(query, Field.SRC_PORT) ? SRC_PORT : NONE)

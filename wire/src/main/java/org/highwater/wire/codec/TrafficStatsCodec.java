@@ -1,5 +1,8 @@
 package org.highwater.wire.codec;
 
+import java.util.function.IntFunction;
+import java.util.Objects;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -99,10 +102,11 @@ public final class TrafficStatsCodec {
 
   private static List<SampledRecord> records(
       int words, IntToLongFunction word, List<Integer> columns) {
-    List<SampledRecord> sample = new ArrayList<>();
-    for (int at = 0; at + RECORD_WORDS <= words; at += RECORD_WORDS) {
-      sample.add(
-          new SampledRecord(
+    return rows(
+        words / RECORD_WORDS,
+        row -> {
+          int at = row * RECORD_WORDS;
+          return new SampledRecord(
               word.applyAsLong(at),
               word.applyAsLong(at + 1),
               word.applyAsLong(at + 2),
@@ -110,9 +114,23 @@ public final class TrafficStatsCodec {
               word.applyAsLong(at + 4),
               word.applyAsLong(at + 5),
               word.applyAsLong(at + 6),
-              columnsOf(columns, at / RECORD_WORDS)));
-    }
-    return sample;
+              columnsOf(columns, row));
+        });
+  }
+
+  /** A view that makes each row as it is read, since most coordinators read none. */
+  private static List<SampledRecord> rows(int count, IntFunction<SampledRecord> row) {
+    return new AbstractList<>() {
+      @Override
+      public SampledRecord get(int index) {
+        return row.apply(Objects.checkIndex(index, count));
+      }
+
+      @Override
+      public int size() {
+        return count;
+      }
+    };
   }
 
   public static TrafficStats decode(StatsMessage stats) {
@@ -165,10 +183,11 @@ public final class TrafficStatsCodec {
   }
 
   private static List<SampledRecord> flowSample(StatsMessage stats) {
-    List<SampledRecord> flows = new ArrayList<>();
-    for (int at = 0; at + FLOW_WORDS <= stats.getFlowSampleCount(); at += FLOW_WORDS) {
-      flows.add(
-          new SampledRecord(
+    return rows(
+        stats.getFlowSampleCount() / FLOW_WORDS,
+        row -> {
+          int at = row * FLOW_WORDS;
+          return new SampledRecord(
               stats.getFlowSample(at),
               stats.getFlowSample(at + 1),
               stats.getFlowSample(at + 2),
@@ -176,9 +195,8 @@ public final class TrafficStatsCodec {
               stats.getFlowSample(at + 4),
               0,
               0,
-              columnsOf(stats.getFlowSampleColumnsList(), at / FLOW_WORDS)));
-    }
-    return flows;
+              columnsOf(stats.getFlowSampleColumnsList(), row));
+        });
   }
 
   private static List<Integer> columnsOf(List<Integer> all, int row) {
