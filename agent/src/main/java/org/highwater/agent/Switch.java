@@ -371,7 +371,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void measure(RecordBatch batch, int from, int to) {
-    stats.sawRecord(batch.timeMs[from]);
+    stats.saw(batch, from, to);
     if (maySample && meter.early().isOn()) {
       meter.early().setInputSampling(source.qualitySoFar(epoch).sampling());
     }

@@ -9,6 +9,7 @@ import org.highwater.agent.stats.TrafficForecast;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.TrafficStatsCodec;
@@ -79,8 +80,8 @@ final class TrafficStatsReporter {
     forecast.open(epoch, hasSealedAny());
   }
 
-  void sawRecord(long unixMs) {
-    forecast.sawRecord(unixMs);
+  void saw(RecordBatch batch, int from, int to) {
+    forecast.saw(batch, from, to);
   }
 
   void measuredUntil(long unixMs, Supplier<StatsMessage.Builder> soFar) {

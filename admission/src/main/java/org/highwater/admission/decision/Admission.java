@@ -35,6 +35,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Clock;
@@ -70,6 +71,15 @@ public final class Admission implements AutoCloseable {
 
   private static final int MAX_POLL_REST_MS = Epochs.LENGTH_MS / 2;
 
+  /** The same while requests are coming, and the snapshot lacks the last closed epoch. */
+  private static final int EAGER_POLL_REST_MS = 400;
+
+  /** Requests come in runs, so more are expected for this long after one. */
+  private static final int DEMAND_MS = 60_000;
+
+  /** With fewer statistics messages, which are those of 256 switches, nobody stands by. */
+  private static final int STANDBY_MESSAGES = 768;
+
   private final AdmissionPolicy policy;
   private final Fleet fleet;
   private final DeviceSet trustedSwitches;
@@ -96,6 +106,18 @@ public final class Admission implements AutoCloseable {
 
   private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
 
+  /**
+   * When a request last needed the snapshot, and when anything did, such as the leader's duties.
+   */
+  private volatile long requestedMs = Long.MIN_VALUE / 2;
+
+  private volatile long neededMs = nowMs();
+
+  /** Whether the snapshot is left to age, since nothing here has lately needed it. */
+  private volatile boolean standsBy;
+
+  private int demandMs;
+
   private long pollAtMs = Long.MIN_VALUE;
   private long readRatesAtMs = Long.MIN_VALUE;
 
@@ -117,45 +139,76 @@ public final class Admission implements AutoCloseable {
    *
    * @param publishing whether an epoch's answers are being made, which a long refresh waits for
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public static Admission start(
       AdmissionSettings settings,
       Fleet fleet,
       Supplier<Catalog> catalog,
       BooleanSupplier publishing) {
+    return start(settings, fleet, catalog, publishing, DEMAND_MS);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static Admission start(
+      AdmissionSettings settings,
+      Fleet fleet,
+      Supplier<Catalog> catalog,
+      BooleanSupplier publishing,
+      int demandMs) {
     Admission admission =
         new Admission(
             new AdmissionPolicy(settings), settings.trustedSwitches(), fleet, catalog, publishing);
+    admission.demandMs = demandMs;
     PeriodicTask.start(admission.threads, POLL_MS, admission::poll);
     PeriodicTask.start(admission.threads, POLL_MS, admission::readRates);
     return admission;
   }
 
-  /** Whether the snapshot is fresh and whole, which a verdict needs if it is to mean anything. */
+  /**
+   * Whether the snapshot is fresh and whole, which a verdict needs if it is to mean anything. A
+   * coordinator that stands by gets ready on being asked.
+   */
   public boolean hasSnapshot() {
+    neededMs = nowMs();
     return trust.holds();
   }
 
   /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
   public boolean awaitSnapshot() {
-    return trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
+    requestedMs = nowMs();
+    return hasSnapshot()
+        || trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
   }
 
   /**
-   * Completes once the snapshot has the epoch that has last closed, which an envelope must cover,
-   * or once that epoch's statistics are overdue. Without any snapshot, {@link #awaitSnapshot} waits
-   * in its place.
+   * Completes once the snapshot can give these filters envelopes that cover the last closed epoch,
+   * or once that epoch's statistics are overdue. The epoch before will do, unless the traffic may
+   * have changed. Without any snapshot, {@link #awaitSnapshot} waits in its place.
    */
-  public CompletableFuture<?> whenLastEpochIsKnown() {
+  public CompletableFuture<?> whenTrafficIsKnown(List<Filter> filters) {
+    requestedMs = nowMs();
+    boolean awaitsFirstSnapshot = !standsBy && !trust.holds();
+    neededMs = requestedMs;
     long askedMs = fleet.clusterTimeMs();
     long closed = Epochs.at(askedMs) - 1;
-    if (!expectsNews || coveredEpoch == closed || !hasSnapshot()) {
+    if (!expectsNews || awaitsFirstSnapshot || isCovered(closed)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    long wanted =
+        policy.standsForNextEpoch(filters, fleet.forecastsOf(closed), catalog.get())
+            ? closed - 1
+            : closed;
+    if (isCovered(wanted)) {
       return CompletableFuture.completedFuture(true);
     }
     CompletableFuture<Boolean> known = new CompletableFuture<>();
-    waiting.add(new Waiting(closed, known));
+    waiting.add(new Waiting(wanted, known));
     long untilToldMs = Math.max(0, Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS - askedMs);
     return known.completeOnTimeout(false, untilToldMs + LONGEST_REFRESH_MS, TimeUnit.MILLISECONDS);
+  }
+
+  /** A snapshot from a time that has since been set back covers nothing. */
+  private boolean isCovered(long epoch) {
+    return coveredEpoch >= epoch && coveredEpoch < Epochs.at(fleet.clusterTimeMs());
   }
 
   /**
@@ -254,7 +307,10 @@ public final class Admission implements AutoCloseable {
 
   private void poll() {
     long startMs = nowMs();
-    if (startMs < pollAtMs && waiting.isEmpty()) {
+    boolean isNeeded = startMs - neededMs < demandMs;
+    if (standsBy && isNeeded) {
+      schedule.forget();
+    } else if (startMs < pollAtMs && waiting.isEmpty()) {
       return;
     }
     try {
@@ -266,12 +322,14 @@ public final class Admission implements AutoCloseable {
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
       expectsNews = whole.orElse(List.of()).stream().anyMatch(one -> one.records() > 0);
       if (whole.isPresent()) {
-        double[] weights = weights(whole.get());
-        schedule.noteSampling(whole.get());
-        schedule.noteMix(whole.get());
         pollAtMs = Math.min(restedAtMs(startMs, whole.get()), nowMs() + untilNextRoundMs());
-        refreshIfDue(whole.get(), weights, lookedMs);
-        trust.renew();
+        if (isNeeded || whole.get().size() < STANDBY_MESSAGES) {
+          refreshIfDue(whole.get(), lookedMs);
+          trust.renew();
+          standsBy = false;
+        } else {
+          standBy(whole.get(), lookedMs);
+        }
       } else if (coverage.lacksSwitches()) {
         trust.withdraw();
         schedule.forget();
@@ -279,8 +337,7 @@ public final class Admission implements AutoCloseable {
       waiting.removeIf(
           each ->
               each.known().isDone()
-                  || ((!expectsNews || each.epoch() <= coveredEpoch)
-                      && each.known().complete(true)));
+                  || ((!expectsNews || isCovered(each.epoch())) && each.known().complete(true)));
     } catch (RuntimeException e) {
       LOG.error("Could not refresh the traffic snapshot", e);
     }
@@ -326,20 +383,52 @@ public final class Admission implements AutoCloseable {
     return limit;
   }
 
-  private void refreshIfDue(List<TrafficStats> recentStats, double[] weights, long lookedMs) {
-    long round = Epochs.at(lookedMs - REFRESH_AFTER_CLOSE_MS);
-    long closed = Epochs.at(lookedMs) - 1;
-    boolean allTold = round == closed || !StatsCoverage.isAnyDue(recentStats, closed);
+  /** An occasional refresh keeps the metrics current, and the code compiled for a failover. */
+  private void standBy(List<TrafficStats> recentStats, long lookedMs) {
+    standsBy = true;
+    trust.withdraw();
+    if (schedule.isDueOnStandby(roundAt(lookedMs), publishing.getAsBoolean())) {
+      refresh(recentStats, weights(recentStats), lookedMs);
+    }
+  }
 
+  private void refreshIfDue(List<TrafficStats> recentStats, long lookedMs) {
+    double[] weights = weights(recentStats);
+    schedule.noteSampling(recentStats);
+    schedule.noteMix(recentStats);
     long startMs = nowMs();
+    long told = lastToldEpoch(recentStats, lookedMs);
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
-    if (schedule.isDue(round, weights, merging, startMs)
-        || (allTold && !merging && !waiting.isEmpty() && coveredEpoch != closed)) {
-      policy.refresh(limited(recentStats), catalog.get());
-      schedule.refreshed(weights, startMs, nowMs());
-      coveredEpoch = allTold ? closed : closed - 1;
+    boolean isEager = expectsNews && startMs - requestedMs < demandMs;
+    boolean isWanted =
+        waiting.stream().anyMatch(each -> each.epoch() <= told)
+            || (isEager && schedule.endsBeforeClose(lookedMs));
+    if (schedule.isDue(roundAt(lookedMs), weights, merging, startMs)
+        || (isWanted && !merging && !isCovered(told))) {
+      refresh(recentStats, weights, lookedMs);
     }
+    if (isEager && !isCovered(Epochs.at(lookedMs) - 1)) {
+      pollAtMs = Math.min(pollAtMs, startMs + EAGER_POLL_REST_MS);
+    }
+  }
+
+  private void refresh(List<TrafficStats> recentStats, double[] weights, long lookedMs) {
+    long startMs = nowMs();
+    policy.refresh(limited(recentStats), catalog.get());
+    schedule.refreshed(weights, startMs, nowMs());
+    coveredEpoch = lastToldEpoch(recentStats, lookedMs);
+  }
+
+  private static long roundAt(long clusterTimeMs) {
+    return Epochs.at(clusterTimeMs - REFRESH_AFTER_CLOSE_MS);
+  }
+
+  /** The last epoch whose statistics are all in, or overdue. */
+  private static long lastToldEpoch(List<TrafficStats> recentStats, long lookedMs) {
+    long closed = Epochs.at(lookedMs) - 1;
+    boolean allTold = roundAt(lookedMs) == closed || !StatsCoverage.isAnyDue(recentStats, closed);
+    return allTold ? closed : closed - 1;
   }
 
   /** Most costs depend on flows, and the envelopes of sums on packets or bytes. */

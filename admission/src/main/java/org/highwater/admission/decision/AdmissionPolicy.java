@@ -18,9 +18,11 @@ import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.stats.ExportLag;
 import org.highwater.admission.stats.OutlierLimit;
 import org.highwater.admission.stats.SampleHistory;
+import org.highwater.admission.traffic.FilteredTrafficCache;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.admission.traffic.UnchangedTraffic;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
@@ -35,6 +37,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.jspecify.annotations.Nullable;
@@ -137,6 +140,12 @@ public final class AdmissionPolicy {
   /** Has verdicts allow for a coarser sampling at once, however long a refresh takes. */
   void noteSampling(List<TrafficStats> fresh) {
     newestInputs = SampledInputs.of(fresh);
+  }
+
+  /** As {@link UnchangedTraffic#holdsFor}. */
+  boolean standsForNextEpoch(List<Filter> filters, List<TrafficStats> forecasts, Catalog catalog) {
+    return UnchangedTraffic.holdsFor(
+        filters, new FilteredTrafficCache(standing(catalog).snapshot), catalog.plan(), forecasts);
   }
 
   /** A new query, from a caller without a quota. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.TrafficMix;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
 
 /**
  * When to refresh the snapshot. That is each epoch where it is cheap. Thousands of switches times
@@ -16,6 +17,9 @@ import org.highwater.core.flow.TrafficStats;
 public final class RefreshSchedule {
   /** A snapshot has each switch's last three epochs, so none goes unseen. */
   private static final int MAX_ROUNDS_APART = 3;
+
+  /** A minute, for a coordinator that stands by. */
+  private static final int STANDBY_ROUNDS_APART = 12;
 
   /** Routine refreshes aim at a fortieth of a core. */
   private static final int ROUTINE_REST_TIMES_WORK = 40;
@@ -45,8 +49,16 @@ public final class RefreshSchedule {
   private TrafficMix mix = new TrafficMix(MIX_BUCKETS);
   private TrafficMix refreshedMix = mix;
 
+  /** Of the messages that the mix was taken from. Most looks find the same ones. */
+  private long mixedDigest;
+
   /** Takes the mix of traffic from each switch's newest sample. */
   public void noteMix(List<TrafficStats> recentStats) {
+    long digest = recentStats.stream().mapToLong(System::identityHashCode).sum();
+    if (digest == mixedDigest) {
+      return;
+    }
+    mixedDigest = digest;
     mix = new TrafficMix(MIX_BUCKETS);
     newestOf(recentStats.stream().filter(stats -> !stats.sample().isEmpty()).toList())
         .forEach(stats -> stats.sample().forEach(mix::add));
@@ -97,6 +109,17 @@ public final class RefreshSchedule {
         || Math.abs(round - refreshedRound) >= MAX_ROUNDS_APART
         || (suits && restedMs >= ROUTINE_REST_TIMES_WORK * tookMs)
         || (changed && restedMs >= MIN_REST_TIMES_WORK * tookMs);
+  }
+
+  /** As {@link #isDue}, while nothing needs the snapshot. */
+  public boolean isDueOnStandby(long round, boolean merging) {
+    lastRound = round;
+    return !merging && Math.abs(round - refreshedRound) >= STANDBY_ROUNDS_APART;
+  }
+
+  /** Whether a refresh that began now, and took as long as the last, would be over by the close. */
+  public boolean endsBeforeClose(long clusterTimeMs) {
+    return clusterTimeMs + tookMs < Epochs.closeMs(Epochs.at(clusterTimeMs));
   }
 
   private static boolean isAnyLarger(double[] these, double[] those) {

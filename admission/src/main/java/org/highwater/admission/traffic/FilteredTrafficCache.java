@@ -1,6 +1,5 @@
 package org.highwater.admission.traffic;
 
-import org.highwater.core.query.Filter;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.query.Filter;
 
 /**
  * The last few measurements' views of one snapshot. A query is costed when it is assessed and again

@@ -1,10 +1,10 @@
 package org.highwater.admission.traffic;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.HashMap;
 import org.highwater.admission.Shortage;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
@@ -35,7 +35,8 @@ public final class LackingFields {
 
   void addAll(LackingFields other, DeviceSet among) {
     other.switches.forEach(
-        (fields, ids) -> thoseLacking(fields).or(DeviceSet.copyOf(ids).intersect(among).toBitSet()));
+        (fields, ids) ->
+            thoseLacking(fields).or(DeviceSet.copyOf(ids).intersect(among).toBitSet()));
   }
 
   /** The switches that cannot serve the query. */

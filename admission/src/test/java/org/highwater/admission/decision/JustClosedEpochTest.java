@@ -9,11 +9,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
@@ -24,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 /** A request comes just after a close, to a fleet whose switches sample eight records each. */
 @Timeout(60)
 class JustClosedEpochTest implements Fleet {
-  private static final int SWITCHES = 200;
+  private static final int SWITCHES = 800;
   private static final int PACKETS = 8_000;
   private static final long EPOCH = 360_000_000;
   private static final Query ON_THE_PORT =
@@ -41,21 +43,97 @@ class JustClosedEpochTest implements Fleet {
   private volatile long nowMs = Epochs.closeMs(EPOCH) - 100;
 
   @Test
-  void itsEnvelopeCoversAFloodThatNoSwitchForetold() throws Exception {
-    tell(EPOCH - 1, 1);
-    try (Admission admission =
-        Admission.start(AdmissionSettings.withHeadroom(2), this, () -> catalog, () -> false)) {
-      assertThat(admission.awaitSnapshot()).isTrue();
-      nowMs += 200;
-      Future<Double> envelope =
-          admission
-              .whenLastEpochIsKnown()
-              .thenApply(
-                  known -> admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total());
-      tell(EPOCH, 7);
+  void itsEnvelopeCoversAFloodThatSwitchesForetoldWithoutSamples() throws Exception {
+    try (Admission admission = readyBeforeTheClose(1)) {
+      IntStream.range(0, SWITCHES).forEach(id -> foretell(id, PACKETS));
 
-      assertThat(envelope.get()).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
+      assertThat(envelopeOnceTold(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
     }
+  }
+
+  @Test
+  void itsEnvelopeCoversAFloodOnANewPortThatNoSwitchForetold() throws Exception {
+    try (Admission admission = readyBeforeTheClose(0)) {
+      assertThat(envelopeOnceTold(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
+    }
+  }
+
+  @Test
+  void itDoesNotWaitWhileTheTrafficIsSteadyButForALightSwitchsBurst() {
+    try (Admission admission = readyBeforeTheClose(1)) {
+      foretell(5, PACKETS);
+
+      assertThat(admission.whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))).isDone();
+    }
+  }
+
+  @Test
+  void itWaitsForASwitchThatHasBecomeTheBusiest() {
+    try (Admission admission = readyBeforeTheClose(1)) {
+      foretell(5, 3 * PACKETS);
+
+      assertThat(admission.whenTrafficIsKnown(List.of(Filter.ALL))).isNotDone();
+    }
+  }
+
+  @Test
+  void itWaitsForAChangedSwitchThatItsFilterNames() {
+    try (Admission admission = readyBeforeTheClose(1)) {
+      foretell(5, PACKETS);
+      Filter named = Filter.ALL.withoutDevices(DeviceSet.parse("6-799")).orElseThrow();
+
+      assertThat(admission.whenTrafficIsKnown(List.of(named))).isNotDone();
+    }
+  }
+
+  @Test
+  void aCoordinatorThatStoodByCatchesUpWithAFloodWhenItIsAsked() throws Exception {
+    tell(EPOCH - 1, 1);
+    AdmissionSettings settings = AdmissionSettings.withHeadroom(2);
+    try (Admission admission = Admission.start(settings, this, () -> catalog, () -> false, 500)) {
+      assertThat(admission.awaitSnapshot()).isTrue();
+      Thread.sleep(1_500);
+      nowMs += Epochs.DEADLINE_MS + 200;
+      tell(EPOCH, 7);
+      Thread.sleep(500);
+      assertThat(admission.capacity(catalog).epoch()).isEqualTo(EPOCH - 1);
+
+      assertThat(admission.whenTrafficIsKnown(List.of(ON_THE_PORT.filter())).get()).isEqualTo(true);
+
+      assertThat(admission.awaitSnapshot()).isTrue();
+      assertThat(envelopeNow(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
+    }
+  }
+
+  /** Leaves the time just after the close. */
+  private Admission readyBeforeTheClose(int rowsOnThePort) {
+    tell(EPOCH - 1, rowsOnThePort);
+    Admission admission =
+        Admission.start(AdmissionSettings.withHeadroom(2), this, () -> catalog, () -> false);
+    assertThat(admission.awaitSnapshot()).isTrue();
+    nowMs += 200;
+    return admission;
+  }
+
+  /** Of a request that comes before the statistics of the flood. */
+  private double envelopeOnceTold(Admission admission) throws Exception {
+    Future<Double> envelope =
+        admission
+            .whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))
+            .thenApply(known -> envelopeNow(admission));
+    tell(EPOCH, 7);
+    return envelope.get();
+  }
+
+  private double envelopeNow(Admission admission) {
+    return admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total();
+  }
+
+  private void foretell(int device, long packets) {
+    StatsMessage.Builder forecast =
+        StatsMessage.newBuilder().setForecast(true).setDevice(device).setEpoch(EPOCH);
+    forecast.setRecords(packets).setPackets(packets).setBytes(100 * packets);
+    told.add(TrafficStatsCodec.decode(forecast.build()));
   }
 
   private void tell(long epoch, int rowsOnThePort) {

@@ -1,6 +1,8 @@
 package org.highwater.agent.stats;
 
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficMix;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * whose traffic surges sends a forecast too, so that admission knows of a storm before its first
  * epoch has closed. That epoch's traffic is what the next query's envelope must cover. So does one
  * whose {@link TrafficMix} shifts.
+ *
+ * <p>Admission relies on that: while no switch has sent a forecast of an epoch, a request does not
+ * wait for that epoch's statistics.
  */
 public final class TrafficForecast {
   /**
@@ -33,11 +38,26 @@ public final class TrafficForecast {
   /** Halfway through the epoch, which leaves coordinators 2.5 s to cost the plan again. */
   private static final int SURGE_LOOK_MS = Epochs.LENGTH_MS / 2;
 
+  /**
+   * A change that shows only now is told without samples, which would take the uplink from the
+   * closing reports. It still reaches every coordinator before the close.
+   */
+  private static final int LAST_LOOK_MS = Epochs.LENGTH_MS - 500;
+
   /** Times the last epoch's records, packets or bytes. */
   static final double SURGE = TrafficMix.NOTABLE_RISE;
 
-  /** They take 64 counters, and show a new tenth of a full sample. */
+  /** Those of two epochs take 64 counters. */
   private static final int MIX_BUCKETS = 128;
+
+  /**
+   * So many of an epoch's records are counted in its mix, however few the switch samples. They show
+   * a shift of about 3% of the records.
+   */
+  private static final int MIX_ROWS = 4_096;
+
+  /** With more than this, the totals show a surge anyway. */
+  private static final int MAX_MIX_ROWS = 2 * MIX_ROWS;
 
   private static final long NONE = Long.MAX_VALUE;
 
@@ -52,8 +72,15 @@ public final class TrafficForecast {
   private StatsMessage last =
       StatsMessage.newBuilder().setRecords(NONE).setPackets(NONE).setBytes(NONE).build();
 
+  private long startMs;
   private long surgeLookAtMs = NONE;
+  private TrafficMix mix = new TrafficMix(MIX_BUCKETS);
   private TrafficMix mixLastEpoch = new TrafficMix(MIX_BUCKETS);
+
+  /** Its own, so that the mix does not change what else a seeded switch draws. */
+  private final SplittableRandom gaps = new SplittableRandom(0);
+
+  private long recordsUntilMixRow;
 
   /**
    * Starts on an epoch.
@@ -65,11 +92,14 @@ public final class TrafficForecast {
     wanted = !afterStats || firstRecordMs == NONE || (wanted && beganLate);
     firstRecordMs = NONE;
     lookedMs = 0;
-    surgeLookAtMs = Epochs.startMs(epoch) + SURGE_LOOK_MS;
+    recordsUntilMixRow = 0;
+    startMs = Epochs.startMs(epoch);
+    surgeLookAtMs = startMs + SURGE_LOOK_MS;
   }
 
   public void sealed(StatsMessage.Builder stats) {
-    mixLastEpoch = mixOf(stats);
+    mixLastEpoch = mix;
+    mix = new TrafficMix(MIX_BUCKETS);
     last =
         StatsMessage.newBuilder()
             .setPlanVersion(stats.getPlanVersion())
@@ -86,6 +116,18 @@ public final class TrafficForecast {
 
   public void sawRecord(long unixMs) {
     firstRecordMs = Math.min(firstRecordMs, unixMs);
+  }
+
+  /** As {@link #sawRecord}, and counts some of the records in the epoch's mix. */
+  public void saw(RecordBatch batch, int from, int to) {
+    sawRecord(batch.timeMs[from]);
+    long meanGap = last.getRecords() == NONE ? 1 : 1 + last.getRecords() / MIX_ROWS;
+    long row = from + recordsUntilMixRow;
+    // The gaps vary, or traffic that repeats a pattern could hide between them.
+    for (; row < to && mix.rows() < MAX_MIX_ROWS; row += gaps.nextLong(1, 2 * meanGap)) {
+      mix.add(batch, (int) row);
+    }
+    recordsUntilMixRow = Math.max(0, row - to);
   }
 
   /**
@@ -125,24 +167,20 @@ public final class TrafficForecast {
     if (untilMs < surgeLookAtMs) {
       return null;
     }
-    double times = timesToWhole(untilMs - surgeLookAtMs + SURGE_LOOK_MS);
-    surgeLookAtMs = NONE;
-    StatsMessage.Builder seen = soFar.get();
+    StatsMessage.Builder change = ofChange(soFar.get(), timesToWhole(untilMs - startMs));
+    boolean isLast = surgeLookAtMs == startMs + LAST_LOOK_MS;
+    surgeLookAtMs = change != null || isLast ? NONE : startMs + LAST_LOOK_MS;
+    return change != null && isLast ? TrafficStatsCodec.withoutSamples(change) : change;
+  }
+
+  private StatsMessage.@Nullable Builder ofChange(StatsMessage.Builder seen, double times) {
     if (times * seen.getRecords() > SURGE * last.getRecords()
         || times * seen.getPackets() > SURGE * last.getPackets()
         || times * seen.getBytes() > SURGE * last.getBytes()) {
       return scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT);
     }
     // Only the samples are news.
-    return mixOf(seen).hasRisenFrom(mixLastEpoch) ? scaled(seen, 0, 1, 1).mergeFrom(last) : null;
-  }
-
-  private static TrafficMix mixOf(StatsMessage.Builder stats) {
-    TrafficMix mix = new TrafficMix(MIX_BUCKETS);
-    TrafficStatsCodec.decode(StatsMessage.newBuilder().addAllSample(stats.getSampleList()).build())
-        .sample()
-        .forEach(mix::add);
-    return mix;
+    return mix.hasRisenFrom(mixLastEpoch) ? scaled(seen, 0, 1, 1).mergeFrom(last) : null;
   }
 
   private StatsMessage.Builder scaled(

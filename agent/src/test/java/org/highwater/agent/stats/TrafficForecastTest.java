@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
@@ -62,27 +64,49 @@ class TrafficForecastTest {
 
   @Test
   void aShiftToAnotherPortIsToldWithTheLastEpochsTotals() {
-    assertThat(afterHalfAnEpochWith(400, 0)).isNull();
-    assertThat(afterHalfAnEpochWith(400, 80).getRecords()).isEqualTo(50_000);
+    assertThat(toldOfAShift(0, 0)).isEmpty();
+    assertThat(toldOfAShift(0, 0.2))
+        .singleElement()
+        .matches(told -> told.getRecords() == 50_000 && told.getSampleCount() > 0);
   }
 
-  private StatsMessage.Builder afterHalfAnEpochWith(int rows, int rowsOnANewPort) {
-    run(EPOCH, false, 0);
-    forecast.sealed(sampled(epochOf(50_000, 50_000), rows, 0));
-    forecast.open(EPOCH + 1, true);
-    forecast.sawRecord(Epochs.startMs(EPOCH + 1));
-    return forecast.due(
-        Epochs.startMs(EPOCH + 1) + 2_500,
-        () -> sampled(epochOf(26_000, 26_000), rows, rowsOnANewPort));
+  @Test
+  void aSwitchThatSamplesOneRecordStillNoticesAShiftOfATwentieth() {
+    assertThat(toldOfAShift(0, 0.05)).hasSize(1);
   }
 
-  private static StatsMessage.Builder sampled(
-      StatsMessage.Builder stats, int rows, int rowsOnANewPort) {
-    for (long row = 0; row < rows; row++) {
-      long header = Header.of(false, 999, row < rowsOnANewPort ? 53 : 80, 17, 0);
-      stats.addAllSample(List.of(0L, row << 8, 0L, 7L, header, 1L, 100L));
+  @Test
+  void aShiftAfterHalfTimeIsToldBeforeTheCloseWithoutSamples() {
+    assertThat(toldOfAShift(3_000, 0.2))
+        .singleElement()
+        .matches(told -> told.getForecast() && told.getSampleCount() == 0);
+  }
+
+  /** What is told until 400 ms before the close, if a part of steady traffic moves to a port. */
+  private static List<StatsMessage.Builder> toldOfAShift(int fromMs, double part) {
+    TrafficForecast steady = new TrafficForecast();
+    SplittableRandom random = new SplittableRandom(1);
+    List<StatsMessage.Builder> told = new ArrayList<>();
+    RecordBatch batch = new RecordBatch();
+    for (long epoch = EPOCH; epoch < EPOCH + 3; epoch++) {
+      boolean isLast = epoch == EPOCH + 2;
+      told.clear();
+      steady.open(epoch, epoch > EPOCH);
+      for (int ms = 10; ms <= Epochs.LENGTH_MS - (isLast ? 400 : 0); ms += 10) {
+        long nowMs = Epochs.startMs(epoch) + ms;
+        for (batch.size = 0; batch.size < 100; ) {
+          int port = isLast && ms > fromMs && random.nextDouble() < part ? 53 : 80;
+          long header = Header.of(false, random.nextInt(1 << 16), port, 17, 0);
+          batch.add(nowMs - 1, 0, random.nextLong(1L << 32), 0, 7, header, 1, 1);
+        }
+        steady.saw(batch, 0, batch.size);
+        StatsMessage.Builder soFar =
+            epochOf(10L * ms, 10L * ms).addAllSample(List.of(0L, 1L, 0L, 7L, 0L, 1L, 1L));
+        Optional.ofNullable(steady.due(nowMs, () -> soFar)).ifPresent(told::add);
+      }
+      steady.sealed(epochOf(50_000, 50_000));
     }
-    return stats;
+    return told;
   }
 
   private static StatsMessage.Builder epochOf(long records, long bytes) {

@@ -26,7 +26,7 @@ final class PlanSender {
    */
   private static final int CLOSED_AHEAD_MS = 1_200;
 
-  /** Over the whole fleet. For 4,000 switches, one round takes as long as their usual turn. */
+  /** From one aggregator. With their replies, these take about half of its thread. */
   private static final int URGENT_MESSAGES_PER_MS = 16;
 
   /** Updates are cached up to this size. A switch can claim any version, and each has its own. */
@@ -65,6 +65,10 @@ final class PlanSender {
   private final PlanWindow window = new PlanWindow();
   private long cachedBytes;
   private Plan plan = Plan.NONE;
+
+  /** The least time between two urgent messages to one switch. */
+  private int roundMs;
+
   private long lastAddedVersion;
   private long listsChangedVersion;
   private long wholeThroughEpoch;
@@ -78,6 +82,7 @@ final class PlanSender {
       listsChangedVersion = next.version();
     }
     plan = next;
+    roundMs = next.switches() / Math.max(1, catalog.aggregators().size()) / URGENT_MESSAGES_PER_MS;
     updates.clear();
     cachedBytes = 0;
     largeThroughVersion = 0;
@@ -136,7 +141,7 @@ final class PlanSender {
       return Long.MIN_VALUE;
     }
     return session.isHome() && hasNewQueryFor(session)
-        ? session.newQueryMs + plan.switches() / URGENT_MESSAGES_PER_MS
+        ? session.newQueryMs + roundMs
         : Long.MAX_VALUE;
   }
 

@@ -350,6 +350,11 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
+  public List<TrafficStats> forecastsOf(long epoch) {
+    return recentStats.forecastsOf(epoch);
+  }
+
+  @Override
   public long clusterTimeMs() {
     return mesh.time().nowMs();
   }

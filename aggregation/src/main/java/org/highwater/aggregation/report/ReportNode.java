@@ -510,7 +510,7 @@ public final class ReportNode {
     heartbeat.setProgress(tuner.ownSumsOfLastTuning()).addAllLateProgress(tuner.takeLateSums());
     List<StatsMessage> batch =
         newStats.take(
-            mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000,
+            statsYieldToAnswers(now) ? 0 : mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000,
             mesh.areStatsAcknowledged(),
             clock.monotonicMs());
     if (!batch.isEmpty()) {
@@ -518,6 +518,13 @@ public final class ReportNode {
     }
     fleet.hear(name, heartbeat.build());
     fleet.askForStats(heartbeat);
+  }
+
+  /** A large fleet's statistics are megabytes, which would share links and threads with a merge. */
+  private boolean statsYieldToAnswers(long clusterTimeMs) {
+    return catalog.enrolled().size() > TrafficStatsQueue.FEW_SWITCHES
+        && watermark.isClosing(clusterTimeMs)
+        && clusterTimeMs % Epochs.LENGTH_MS < TrafficStatsQueue.LONGEST_YIELD_MS;
   }
 
   private void takeStats(StatsMessage stats) {

@@ -77,6 +77,7 @@ final class TrafficStatsHistory {
 
   private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
   private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
+  private final Map<Integer, TrafficStats> lastForecasts = new ConcurrentHashMap<>();
   private final BitSet heardSwitches = new BitSet();
 
   /** By switch, the longest wait for exports that it states, if any. */
@@ -105,6 +106,9 @@ final class TrafficStatsHistory {
       before = Heard.NOTHING;
     }
     if (stats.getForecast()) {
+      lastForecasts.put(
+          stats.getDevice(),
+          TrafficStatsCodec.decode(TrafficStatsCodec.withoutSamples(stats.toBuilder()).build()));
       put(stats.getDevice(), Heard.of(before.sealed, before.last, stats));
     } else if (before.sealed.stream().noneMatch(one -> one.epoch() == stats.getEpoch())) {
       int size = before.sealed.size();
@@ -172,6 +176,7 @@ final class TrafficStatsHistory {
     bySwitch.keySet().removeIf(device -> !enrolled.contains(device));
     clockOffsetsMs.keySet().removeIf(device -> !enrolled.contains(device));
     bySwitch.values().removeIf(heard -> isRevoked(heard.serial()));
+    lastForecasts.keySet().retainAll(bySwitch.keySet());
     waitsMs.keySet().retainAll(bySwitch.keySet());
     heardSwitches.clear();
     bySwitch.keySet().forEach(heardSwitches::set);
@@ -186,6 +191,11 @@ final class TrafficStatsHistory {
   /** Each switch's newest message, unless that is too old to stand for it. */
   Stream<StatsMessage> newestIn(long epoch) {
     return bySwitch.values().stream().filter(heard -> heard.isRecentIn(epoch)).map(Heard::newest);
+  }
+
+  /** As {@link org.highwater.core.catalog.Fleet#forecastsOf}. */
+  List<TrafficStats> forecastsOf(long epoch) {
+    return lastForecasts.values().stream().filter(one -> one.epoch() == epoch).toList();
   }
 
   /** Without those from a clock that is far ahead. */

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.StatsMessage;
 
@@ -15,6 +16,12 @@ import org.highwater.wire.message.StatsMessage;
  * twice as large, as in TCP's slow start.
  */
 final class TrafficStatsQueue {
+  /** The statistics of so few switches are passed on even while answers are being made. */
+  static final int FEW_SWITCHES = 256;
+
+  /** From the close. Statistics that leave then still arrive before admission stops waiting. */
+  static final int LONGEST_YIELD_MS = Epochs.DEADLINE_MS / 2;
+
   /** A sixteenth of the largest message. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
 

@@ -143,6 +143,11 @@ public interface Fleet {
   /** Each switch's last few statistics messages, however old, in no order. */
   List<TrafficStats> recentStats();
 
+  /** The totals that switches forecast for an epoch, even if they have since told of all of it. */
+  default List<TrafficStats> forecastsOf(long epoch) {
+    return recentStats().stream().filter(one -> one.forecast() && one.epoch() == epoch).toList();
+  }
+
   /** Unix milliseconds that both the voters' and the switches' clocks have passed. */
   long clusterTimeMs();
 

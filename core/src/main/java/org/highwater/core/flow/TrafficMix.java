@@ -15,27 +15,45 @@ public final class TrafficMix {
   /** Of all rows. Single large flows make smaller rises in every epoch. */
   private static final double LEAST_RISE = 0.02;
 
-  private final int[] counts;
+  /** Of 16 bits each. One that is full stays so. */
+  private final char[] counts;
+
   private int rows;
 
   public TrafficMix(int buckets) {
-    counts = new int[buckets];
+    counts = new char[buckets];
+  }
+
+  public int rows() {
+    return rows;
   }
 
   public void add(SampledRecord row) {
-    long header = row.header();
+    add(row.header(), row.srcHigh(), row.srcLow(), row.dstHigh(), row.dstLow());
+  }
+
+  public void add(RecordBatch batch, int row) {
+    add(
+        batch.header[row],
+        batch.srcHigh[row],
+        batch.srcLow[row],
+        batch.dstHigh[row],
+        batch.dstLow[row]);
+  }
+
+  private void add(long header, long srcHigh, long srcLow, long dstHigh, long dstLow) {
     boolean v6 = Header.isV6(header);
-    long[] values = {
-      Header.srcPort(header),
-      Header.dstPort(header),
-      (long) Header.proto(header) << Integer.SIZE | Header.tcpFlags(header),
-      v6 ? row.srcHigh() >>> 16 : row.srcLow() >>> 8,
-      v6 ? row.dstHigh() >>> 16 : row.dstLow() >>> 8
-    };
-    for (int field = 0; field < values.length; field++) {
-      counts[Math.floorMod(Hashing.draw(values[field], field + 1), counts.length)]++;
-    }
+    count(Header.srcPort(header), 1);
+    count(Header.dstPort(header), 2);
+    count((long) Header.proto(header) << Integer.SIZE | Header.tcpFlags(header), 3);
+    count(v6 ? srcHigh >>> 16 : srcLow >>> 8, 4);
+    count(v6 ? dstHigh >>> 16 : dstLow >>> 8, 5);
     rows++;
+  }
+
+  private void count(long value, int field) {
+    int bucket = Math.floorMod(Hashing.draw(value, field), counts.length);
+    counts[bucket] = (char) Math.min(Character.MAX_VALUE, counts[bucket] + 1);
   }
 
   /**

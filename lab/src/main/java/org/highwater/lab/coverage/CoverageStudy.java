@@ -140,7 +140,7 @@ public final class CoverageStudy {
       RecordSource source = traffic.source(id, epoch, epoch);
       RecordBatch batch = new RecordBatch();
       for (source.read(batch); batch.size > 0; source.read(batch)) {
-        forecast.sawRecord(batch.timeMs[0]);
+        forecast.saw(batch, 0, batch.size);
         sample.offer(batch, 0, batch.size, random);
         flows.offer(batch, 0, batch.size);
         records += batch.size;

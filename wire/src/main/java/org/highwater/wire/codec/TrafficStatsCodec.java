@@ -1,10 +1,10 @@
 package org.highwater.wire.codec;
 
-import java.util.function.IntFunction;
-import java.util.Objects;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.SampledRecord;
@@ -75,6 +75,17 @@ public final class TrafficStatsCodec {
         .clearFlowSampleColumns()
         .addAllFlowSampleColumns(spread(stats.getFlowSampleColumnsList(), COLUMNS, flows))
         .build();
+  }
+
+  public static StatsMessage.Builder withoutSamples(StatsMessage.Builder stats) {
+    return stats
+        .clearSample()
+        .clearSampleColumns()
+        .clearLargeSample()
+        .clearLargeSampleColumns()
+        .clearPairSample()
+        .clearFlowSample()
+        .clearFlowSampleColumns();
   }
 
   private static int keptOf(int rows, int divisor) {

@@ -2,10 +2,10 @@ package org.highwater.coordinator.api.call;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.ingest.PlanDelivery;
@@ -14,6 +14,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.list.ListLimits;
+import org.highwater.core.query.Filter;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Caller;
@@ -166,14 +167,10 @@ public record Backend(
             : notReady());
   }
 
-  /** Holds back a request that gives envelopes, until admission knows the last whole epoch. */
-  public Function<Call, Reply> onceLastEpochIsKnown(Work work, Function<Call, Reply> handler) {
-    return call -> {
-      CompletableFuture<?> known = admission.whenLastEpochIsKnown();
-      return known.isDone() || !isReady()
-          ? handler.apply(call)
-          : new Continued(work, () -> handler.apply(call), known);
-    };
+  /** Holds back a request that gives envelopes, until admission knows these filters' traffic. */
+  public Reply onceTrafficIsKnown(List<Filter> filters, Work work, Supplier<Reply> rest) {
+    CompletableFuture<?> known = admission.whenTrafficIsKnown(filters);
+    return known.isDone() || !isReady() ? rest.get() : new Continued(work, rest, known);
   }
 
   /** Blocks until admission knows the traffic, or says 503. */

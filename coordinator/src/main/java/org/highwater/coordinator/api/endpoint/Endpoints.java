@@ -12,7 +12,6 @@ import static org.highwater.state.message.Role.VIEWER;
 import java.util.List;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Reply;
-import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.fleet.Certificates;
 import org.highwater.coordinator.api.fleet.Upgrades;
 import org.highwater.coordinator.api.incident.Incidents;
@@ -58,24 +57,12 @@ public final class Endpoints {
     Incidents incidents = new Incidents(backend);
     Mitigations mitigations = new Mitigations(backend);
     return List.of(
-        new Endpoint(
-            POST,
-            "/v1/queries",
-            OPERATOR,
-            backend.onceLastEpochIsKnown(Work.PLANNING, submissions::submit)),
-        new Endpoint(
-            POST,
-            BATCH,
-            OPERATOR,
-            backend.onceLastEpochIsKnown(Work.GENERAL, call -> new Batch(backend, call).submit())),
+        new Endpoint(POST, "/v1/queries", OPERATOR, submissions::submit),
+        new Endpoint(POST, BATCH, OPERATOR, call -> new Batch(backend, call).submit()),
         new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
         new Endpoint(GET, "/v1/queries", VIEWER, queries::list),
         new Endpoint(GET, "/v1/queries/{id}", VIEWER, queries::show),
-        new Endpoint(
-            PATCH,
-            "/v1/queries/{id}",
-            OPERATOR,
-            backend.onceLastEpochIsKnown(Work.PLANNING, edits::edit)),
+        new Endpoint(PATCH, "/v1/queries/{id}", OPERATOR, edits::edit),
         new Endpoint(POST, "/v1/queries/{id}/explain", VIEWER, edits::explain),
         new Endpoint(DELETE, "/v1/queries/{id}", OPERATOR, queries::cancel),
         new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
@@ -83,11 +70,7 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/queries/{id}/recent-keys", VIEWER, answers::recentKeys),
         new Endpoint(GET, "/v1/answers/stream", VIEWER, streaming::open),
         new Endpoint(GET, "/v1/overview", VIEWER, overview::show),
-        new Endpoint(
-            PUT,
-            "/v1/overview",
-            ADMINISTRATOR,
-            backend.onceLastEpochIsKnown(Work.PLANNING, overview::turnOn)),
+        new Endpoint(PUT, "/v1/overview", ADMINISTRATOR, overview::turnOn),
         new Endpoint(DELETE, "/v1/overview", ADMINISTRATOR, overview::turnOff),
         new Endpoint(GET, "/v1/lists", VIEWER, lists::list),
         new Endpoint(GET, LIST, VIEWER, lists::show),

@@ -23,6 +23,7 @@ import org.highwater.coordinator.api.query.BatchResult.Refused;
 import org.highwater.coordinator.api.query.BatchResult.Saved;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.state.machine.BatchDraft;
 import org.highwater.state.machine.Outcomes;
@@ -79,7 +80,19 @@ public final class Batch {
   public Reply submit() {
     backend.catchUp();
     firstPlanVersion = backend.state().catalog().plan().version();
-    return proceed();
+    return backend.onceTrafficIsKnown(filters(), Work.GENERAL, this::proceed);
+  }
+
+  private List<Filter> filters() {
+    List<Filter> filters = new ArrayList<>();
+    for (int index = 0; index < bodies.size(); index++) {
+      try {
+        filters.add(parse(index).draft().effectiveFilter());
+      } catch (Problem problem) {
+        // It is refused in its turn.
+      }
+    }
+    return filters;
   }
 
   /** Waits for statistics before its turn to draft, so that the waits of batches do not add up. */

@@ -2,12 +2,14 @@ package org.highwater.coordinator.api.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.Counter;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.catalog.Catalog;
@@ -46,10 +48,18 @@ public final class Edits {
   public Reply edit(Call call) {
     backend.catchUp();
     Command.Builder retry = Command.newBuilder().setEdit(Edit.getDefaultInstance());
-    Outcome saved =
-        backend.isDecided(call, retry)
-            ? Assessment.unlessDone(backend.attempt(call, retry))
-            : save(call);
+    if (backend.isDecided(call, retry)) {
+      return onceConfirmed(call, Assessment.unlessDone(backend.attempt(call, retry)));
+    }
+    Query query =
+        QueryBody.patch(
+                call, find(call).newest().query(), DeviceNames.of(backend.state()::deviceNames))
+            .draft();
+    return backend.onceTrafficIsKnown(
+        List.of(query.effectiveFilter()), Work.PLANNING, () -> onceConfirmed(call, save(call)));
+  }
+
+  private Reply onceConfirmed(Call call, Outcome saved) {
     return backend.onceSwitchesHave(true, () -> confirmed(call, saved.getQueryVersion()));
   }
 

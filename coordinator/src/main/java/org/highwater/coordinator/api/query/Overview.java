@@ -13,9 +13,11 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.overview.Panel;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.ListVersion;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
@@ -41,6 +43,10 @@ public final class Overview {
 
   /** Submits, as the caller, each panel's query that does not stand. One may be refused alone. */
   public Reply turnOn(Call call) {
+    return backend.onceTrafficIsKnown(List.of(Filter.ALL), Work.PLANNING, () -> submitAll(call));
+  }
+
+  private Reply submitAll(Call call) {
     backend.catchUp();
     Assessment.requireDiskRoom(backend);
     String named = call.parameters().get("customers");

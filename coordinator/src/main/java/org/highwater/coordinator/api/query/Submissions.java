@@ -1,12 +1,14 @@
 package org.highwater.coordinator.api.query;
 
 import io.micrometer.core.instrument.Counter;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.QueryIds;
@@ -50,6 +52,12 @@ public final class Submissions {
           .map(earlier -> created(earlier.number()))
           .orElseThrow(() -> malformed);
     }
+    return backend.onceTrafficIsKnown(
+        List.of(query.draft().effectiveFilter()), Work.PLANNING, () -> save(call, query));
+  }
+
+  private Reply save(Call call, QueryRequest query) {
+    String key = call.idempotencyKey();
     long firstVersion = backend.state().catalog().plan().version();
     for (int round = 0; round < Assessment.ROUNDS; round++) {
       Catalog catalog = backend.state().catalog();
