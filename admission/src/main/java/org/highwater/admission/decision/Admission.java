@@ -219,6 +219,16 @@ public final class Admission implements AutoCloseable {
     return new Admission(policy.fork(start), trustedSwitches, fleet, catalog, publishing);
   }
 
+  /**
+   * Finds these queries' traffic on all cores, ahead of their being assessed one after another. It
+   * leaves the cores alone while answers are being made.
+   */
+  public void lookUp(List<Query> queries, Catalog catalog) {
+    if (!publishing.getAsBoolean()) {
+      policy.lookUp(queries, catalog);
+    }
+  }
+
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
   public Verdict assess(Proposal proposal, Catalog catalog) {
     return policy.assess(proposal, catalog);

@@ -37,6 +37,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
@@ -140,6 +141,13 @@ public final class AdmissionPolicy {
   /** Has verdicts allow for a coarser sampling at once, however long a refresh takes. */
   void noteSampling(List<TrafficStats> fresh) {
     newestInputs = SampledInputs.of(fresh);
+  }
+
+  /** As {@link Admission#lookUp}. */
+  void lookUp(List<Query> queries, Catalog catalog) {
+    Reservations standing = standing(catalog);
+    queries.subList(0, Math.min(queries.size(), FilteredTrafficCache.KEPT)).parallelStream()
+        .forEach(query -> standing.matching(Planner.measurementFor(query, -1, Plan.NONE)));
   }
 
   /** As {@link UnchangedTraffic#holdsFor}. */

@@ -3,6 +3,7 @@ package org.highwater.admission.traffic;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.core.list.LabelTable;
@@ -13,23 +14,24 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Filter;
 
 /**
- * The last few measurements' views of one snapshot. A query is costed when it is assessed and again
- * moments later when the plan has it, but all of a plan's views would be too large to keep.
+ * Recent measurements' views of one snapshot. A query is priced when it is assessed, and again
+ * moments later when the plan has it. Safe for any thread.
  */
 public final class FilteredTrafficCache {
-  private static final int KEPT = 32;
+  /** Enough for a batch of the usual size. Each takes about 30 kB, besides its rows. */
+  public static final int KEPT = 512;
+
+  /** The matching rows of all views, at four bytes each. */
+  private static final int KEPT_ROWS = 8 << 20;
 
   private record View(Measurement shape, Map<String, PrefixList> lists) {}
 
   public final TrafficSnapshot snapshot;
 
-  private final Map<View, FilteredTraffic> recent =
-      new LinkedHashMap<>(16, 0.75f, true) {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<View, FilteredTraffic> eldest) {
-          return size() > KEPT;
-        }
-      };
+  /** The least recently used comes first. It guards {@link #rows} too. */
+  private final SequencedMap<View, FilteredTraffic> recent = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long rows;
 
   /** Held so that each is built once for this snapshot. */
   private final Set<LabelTable> tables = ConcurrentHashMap.newKeySet();
@@ -51,7 +53,12 @@ public final class FilteredTrafficCache {
     }
     FilteredTraffic matching = new FilteredTraffic(snapshot, shape, lists);
     synchronized (recent) {
-      recent.put(new View(shape, lists), matching);
+      if (recent.putIfAbsent(new View(shape, lists), matching) == null) {
+        rows += matching.rows;
+      }
+      while (recent.size() > KEPT || rows > KEPT_ROWS) {
+        rows -= recent.pollFirstEntry().getValue().rows;
+      }
     }
     return matching;
   }

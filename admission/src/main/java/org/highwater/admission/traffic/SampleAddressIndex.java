@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.highwater.core.flow.Header;
 import org.highwater.core.query.Prefix;
+import org.highwater.wire.codec.RadixSort;
 
 /** A sample's rows in the order of one of their addresses, so that a prefix is a range of them. */
 final class SampleAddressIndex {
@@ -27,7 +28,8 @@ final class SampleAddressIndex {
       entries[row] =
           lead(v6, sample.high(row, address), sample.low(row, address)) << ROW_BITS | row;
     }
-    Arrays.sort(entries);
+    // The sort is stable, and the rows in the lowest bits are in order already.
+    new RadixSort().sort(entries, 0, entries.length, ROW_BITS / Byte.SIZE * Byte.SIZE, Long.SIZE);
   }
 
   /** The rows whose address is in any of the prefixes. */

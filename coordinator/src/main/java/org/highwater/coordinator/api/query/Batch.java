@@ -24,6 +24,7 @@ import org.highwater.coordinator.api.query.BatchResult.Saved;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.Filter;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.state.machine.BatchDraft;
 import org.highwater.state.machine.Outcomes;
@@ -80,19 +81,21 @@ public final class Batch {
   public Reply submit() {
     backend.catchUp();
     firstPlanVersion = backend.state().catalog().plan().version();
-    return backend.onceTrafficIsKnown(filters(), Work.GENERAL, this::proceed);
+    List<Filter> filters = undecided().stream().map(Query::effectiveFilter).toList();
+    return backend.onceTrafficIsKnown(filters, Work.GENERAL, this::proceed);
   }
 
-  private List<Filter> filters() {
-    List<Filter> filters = new ArrayList<>();
-    for (int index = 0; index < bodies.size(); index++) {
+  /** The well-formed queries that have no result yet. */
+  private List<Query> undecided() {
+    List<Query> queries = new ArrayList<>();
+    for (int index = results.size(); index < bodies.size(); index++) {
       try {
-        filters.add(parse(index).draft().effectiveFilter());
+        queries.add(parse(index).draft());
       } catch (Problem problem) {
         // It is refused in its turn.
       }
     }
-    return filters;
+    return queries;
   }
 
   /** Waits for statistics before its turn to draft, so that the waits of batches do not add up. */
@@ -142,10 +145,12 @@ public final class Batch {
           result = earlier.get();
         } else {
           QueryRequest query = parse(index);
-          admission =
-              admission == null
-                  ? backend.admissionWithFreshStats().forBatch(draft.catalog())
-                  : admission;
+          if (admission == null) {
+            admission = backend.admissionWithFreshStats().forBatch(draft.catalog());
+            if (results.isEmpty() && racesLost == 0) {
+              admission.lookUp(undecided(), draft.catalog());
+            }
+          }
           result = assess(query, keyOf(index), draft, admission);
         }
       } catch (Problem problem) {
