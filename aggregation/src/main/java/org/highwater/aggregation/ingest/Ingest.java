@@ -374,11 +374,16 @@ public final class Ingest implements Connection.Listener {
         || now.listsVersion() > described.listsVersion();
   }
 
+  /** A few slow switches are sent each change like the others, but no request waits for them. */
   private Delivery confirmed(long now) {
+    BitSet notAwaited = slow.fewSlowAt(mesh.time().nowMs(), catalog);
     Delivery least = new Delivery(catalog.plan().version(), catalog.plan().version());
     for (SwitchSession session : table.sessions()) {
       SwitchStatus status = session.status;
-      if (status != null && status.getHome() && session.isHeard(now)) {
+      if (status != null
+          && status.getHome()
+          && session.isHeard(now)
+          && !notAwaited.get(session.device)) {
         long planVersion = downstream.confirmedPlanVersion(status);
         long listsVersion =
             status.getListsWantedList().stream()

@@ -129,6 +129,12 @@ public final class SlowSwitches {
     return slowIn(Epochs.at(clusterTimeMs - LATE_MS));
   }
 
+  /** As {@link #slowAt}, but empty if there are more than revision 0 could do without. */
+  public BitSet fewSlowAt(long clusterTimeMs, Catalog catalog) {
+    BitSet slow = slowAt(clusterTimeMs);
+    return slow.cardinality() <= mostLeftOut(catalog) ? slow : new BitSet();
+  }
+
   /**
    * A new set of the switches that the epoch's revision 0 need not wait for. It is all the slow
    * ones among {@code expected} if together they are small, and otherwise empty.
