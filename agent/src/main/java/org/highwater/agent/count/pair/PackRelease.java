@@ -75,6 +75,7 @@ final class PackRelease {
 
   private double heapsExponent;
   private boolean afterStorm;
+  private boolean flooded;
   private long releasedBytes;
 
   PackRelease(ReportWriter writer) {
@@ -88,6 +89,7 @@ final class PackRelease {
     heapsExponent = fastLink ? FAST_LINK_HEAPS_EXPONENT : HEAPS_EXPONENT;
     cheapBytes = newBytes + (double) CHEAP_FLEET_BYTES / Math.max(1, switches);
     releasedBytes = 0;
+    flooded = false;
     Arrays.fill(demandBy, 0);
   }
 
@@ -110,6 +112,12 @@ final class PackRelease {
     }
   }
 
+  /** A flood is a surge from its first pair, so that nearly all of its packs can be discarded. */
+  void noteFlood() {
+    flooded = true;
+    afterStorm = true;
+  }
+
   double usualBytes() {
     return usualBytes;
   }
@@ -118,7 +126,8 @@ final class PackRelease {
   boolean isSurge(double bytes) {
     double calm = Math.max(cheapBytes, (afterStorm ? 1 : SURGE_FACTOR) * usualBytes);
     double fitting = Budgets.REPORT_BYTES_PER_EPOCH * usualPart(writer.elapsedMs());
-    return bytes > Math.min(calm * usualPart(writer.elapsedMs()), fitting + WRITTEN_AHEAD_BYTES);
+    return flooded
+        || bytes > Math.min(calm * usualPart(writer.elapsedMs()), fitting + WRITTEN_AHEAD_BYTES);
   }
 
   /** How many pairs make a band worth a pack, in a surge of so many bytes so far. */

@@ -125,6 +125,10 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
     return waiting.isCrowded();
   }
 
+  void noteFlood() {
+    release.noteFlood();
+  }
+
   private boolean isSurge() {
     return release.isSurge(bytesSoFar());
   }
