@@ -28,6 +28,22 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
   /** The part of an epoch before the first tuning comes. */
   private static final double UNTUNED_PART = 0.06;
 
+  /** A capture that holds fewer records could overflow before its first presumption takes hold. */
+  private static final double MIN_QUEUE_RECORDS = 4 * Presumption.WAITING_RECORDS;
+
+  /**
+   * What a switch goes by when it counts an epoch's first record.
+   *
+   * @param ofOwn the part of its own usual traffic that it takes as certain
+   * @param ofOthers the same for the other switches' traffic
+   * @param aloneUntil see {@link TableUpdates}
+   */
+  private record Start(double ofOwn, double ofOthers, double aloneUntil) {
+    static final Start COLD = new Start(0, 0, UNTUNED_PART);
+    static final Start PRESUMING =
+        new Start(1.0 / Presumption.ONE_IN, 1.0 / Presumption.ONE_IN, UNTUNED_PART);
+  }
+
   /** A load that is only expected has no switch to time. */
   static Flood at(TrafficSnapshot snapshot, int at, double growth) {
     double times = snapshot.recordGrowth(at, growth);
@@ -59,9 +75,9 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
   }
 
   /**
-   * A switch presumes a part of each share's total, at the latest once a million packets have shown
-   * it to be fast. So a flood that is just too slow for that can take longer than the largest. A
-   * capture that cannot hold so many is priced as presuming nothing.
+   * A switch presumes a part of each share's total as soon as it has seen that it is fast. So a
+   * flood that is just too slow for that can take longer than the largest. A capture without a
+   * queue could overflow before it had seen, and is priced as presuming nothing.
    *
    * @param figure of the updates, and of the part of an epoch that the switch may be behind
    */
@@ -74,19 +90,28 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
       return 0;
     }
     double backlog = snapshot.backlogRecords[at];
-    if (backlog <= Presumption.SHOWN_BY_RECORDS) {
+    if (Double.isFinite(backlog)
+        && (snapshot.mostHelpers[at] == 0 || backlog < MIN_QUEUE_RECORDS)) {
       return figure.applyAsDouble(
-          spread(allocator, matching, allowed, records, 0), backlog / records);
+          spread(allocator, matching, allowed, records, Start.COLD), backlog / records);
     }
     double fast =
         figure.applyAsDouble(
-            spread(allocator, matching, allowed, records, 1.0 / Presumption.ONE_IN),
-            (backlog - Presumption.FORECAST_FROM_WAITING_RECORDS) / records);
-    double slow = Math.min(records, Presumption.FAST_PACKETS);
-    return Math.max(
-        fast,
+            spread(allocator, matching, allowed, records, Start.PRESUMING),
+            (backlog - Presumption.WAITING_RECORDS) / records);
+    double packets = Math.min(records, Presumption.FAST_PACKETS);
+    double slow =
         figure.applyAsDouble(
-            spread(allocator, matching, allowed, slow, 0), backlog / slow - 2 * UNTUNED_PART));
+            spread(allocator, matching, allowed, packets, Start.COLD), backlog / packets);
+    // A switch that falls behind is still tuned by the clock, so it then knows more than it
+    // counted.
+    double beyondTuning = backlog / packets - UNTUNED_PART;
+    if (beyondTuning > 0) {
+      double ahead = Math.min(Start.PRESUMING.ofOthers, beyondTuning / 2);
+      TableUpdates behind = spread(allocator, matching, allowed, packets, new Start(0, ahead, 0));
+      slow = Math.min(slow, figure.applyAsDouble(behind, beyondTuning - ahead));
+    }
+    return Math.max(fast, slow);
   }
 
   /**
@@ -95,39 +120,34 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
    * @param matching has some traffic at this switch
    * @param allowed how many times that traffic the sum's envelope allows
    * @param packets of the whole switch in the epoch
-   * @param presumed the part of the last epoch's totals that the switch presumes
    */
   private TableUpdates spread(
       ErrorBudgetAllocator allocator,
       FilteredTraffic matching,
       double allowed,
       double packets,
-      double presumed) {
+      Start start) {
     double whole = requireNonNull(matching.whole)[at];
     double part = Math.max(matching.mass[at] / whole, matching.draws[at] / snapshot.records[at]);
     // Fewer packets than the switch has now carry less.
-    double mass =
-        Math.min(1, packets / snapshot.records[at]) * Math.min(allowed, growth) * matching.mass[at];
+    double times = Math.min(1, packets / snapshot.records[at]) * Math.min(allowed, growth);
+    double mass = times * matching.mass[at];
     double more = Math.max(0, mass - matching.mass[at]);
     // Tuning leaves the largest switch out.
     double othersMatched = matching.total - matching.busiest;
     double othersWhole = matching.wholeTotal - matching.wholeBusiest;
-    // A switch that falls behind is still tuned by the clock. If it can wait for two tunings, it
-    // loses no more than that time, and then knows as much of the others as it could presume.
-    boolean canWait = snapshot.backlogRecords[at] > 2 * UNTUNED_PART * packets;
-    double ofOthers = Math.max(presumed, canWait ? 1.0 / Presumption.ONE_IN : 0);
     double atFirst =
         TableUpdates.passing(
             allocator,
             mass,
-            Math.max(presumed * matching.mass[at], ofOthers * othersMatched),
-            Math.max(presumed * whole, ofOthers * othersWhole));
+            Math.max(start.ofOwn * matching.mass[at], start.ofOthers * othersMatched),
+            Math.max(start.ofOwn * whole, start.ofOthers * othersWhole));
     return TableUpdates.of(
         allocator,
         Math.min(atFirst, Math.min(mass / matching.floodPacket, Math.min(1, part) * packets)),
         TableUpdates.passing(
             allocator, mass, Math.max(mass, othersMatched), Math.max(whole + more, othersWhole)),
         TableUpdates.passing(allocator, mass, mass, whole + more),
-        canWait ? 0 : UNTUNED_PART);
+        start.aloneUntil);
   }
 }

@@ -19,10 +19,10 @@ public final class Presumption {
   public static final long SHOWN_BY_RECORDS = 1_000_000;
 
   /**
-   * A capture with nothing to presume from goes by a forecast instead, once so many records wait
-   * for it. It would otherwise drop packets, and lose the epoch.
+   * A capture waits for no more proof once so many records are in its queue, since it would drop
+   * packets and lose the epoch. If it has nothing to presume from, it then goes by a forecast.
    */
-  public static final long FORECAST_FROM_WAITING_RECORDS = 250_000;
+  public static final long WAITING_RECORDS = 100_000;
 
   private Presumption() {}
 }

@@ -89,6 +89,83 @@ class PresumptionTest {
     assertThat(network.samplingThreshold(0)).isEqualTo(unaided);
   }
 
+  @Test
+  void aFastLinkThatRisesFromIdlePresumesOnceItsPaceShows() {
+    double full = run(1, 60_000_000);
+    open(2);
+    network.hear(Tuning.newBuilder().setPacketsAtLeast(3_000_000_000L).build());
+    open(3);
+    totals.addAll(40_000, 40_000_000, 40_000);
+
+    network.notePace(3);
+
+    assertThat(network.samplingThreshold(0)).isCloseTo(full / 20, withinPercentage(0.1));
+  }
+
+  @Test
+  void aSlowSwitchPresumesOnlyAfterAMillionPacketsOrWhenItsQueueFills() {
+    run(1, 1_000_000);
+    open(2);
+    totals.addAll(900_000, 900_000_000, 900_000);
+
+    assertThat(network.noteArrivals(totals, 100)).as("after a burst").isFalse();
+    assertThat(network.noteArrivals(arrived(1_100_000), 1_200)).as("too slowly").isFalse();
+    assertThat(network.noteArrivals(arrived(1_100_000), 120)).isTrue();
+
+    run(3, 1_000_000);
+    open(4);
+    assertThat(network.noteArrivals(arrived(90_000), 9)).isFalse();
+    assertThat(network.noteArrivals(arrived(110_000), 11)).isTrue();
+  }
+
+  /** The query's envelope says that the network has 50 times the traffic of its busiest switch. */
+  @Test
+  void aCaptureWithNothingToPresumeFromForecastsATwentiethWhenItsQueueFills() {
+    open(1);
+    TrafficTotals waiting = arrived(120_000);
+
+    assertThat(network.needsForecast(arrived(90_000), 7)).isFalse();
+    assertThat(network.needsForecast(waiting, 9)).isTrue();
+    double forecast = network.forecastSamplingThreshold(0, waiting, 9);
+
+    assertThat(forecast).isCloseTo(run(2, 60_000_000) / 20, withinPercentage(0.1));
+    open(3);
+    assertThat(network.needsForecast(waiting, 9)).as("after a full epoch").isFalse();
+  }
+
+  @Test
+  void aFloodedFastLinkPresumesHalfOfTheLastTotalBeforeTheFlood() {
+    double calm = run(1, 60_000_000);
+    for (long epoch = 2; epoch < 4; epoch++) {
+      open(epoch);
+      totals.addAll(100_000, 4_600_000, 100_000);
+
+      assertThat(network.noteArrivals(totals, 0)).isTrue();
+
+      assertThat(network.samplingThreshold(0)).isCloseTo(calm / 2, withinPercentage(0.1));
+      totals.addAll(700_000_000, 1, 700_000_000);
+      network.hear(Tuning.newBuilder().setPacketsAtLeast(3_700_000_000L).build());
+    }
+  }
+
+  @Test
+  void largePacketsAreNoFloodHoweverFastTheyCome() {
+    run(1, 6_000_000);
+    open(2);
+    totals.addAll(2_000_000, 2_000_000_000, 2_000_000);
+
+    network.noteArrivals(totals, 160);
+
+    assertThat(network.flood.isSuspected()).isFalse();
+  }
+
+  private TrafficTotals arrived(int packets) {
+    TrafficTotals arrived = new TrafficTotals();
+    arrived.open(plan);
+    arrived.addAll(packets, 1_000L * packets, packets);
+    return arrived;
+  }
+
   private void open(long epoch) {
     network.open(epoch, plan, new int[] {epoch == 1 ? -1 : 0}, SWITCHES);
     totals.open(plan);
