@@ -72,8 +72,9 @@ MEASURED
 
 No code was needed. A switch that vanishes together with a coordinator already holds its epochs open, for up to ten minutes while the others' memory is ample. In `SiteOutagesTest`, all 61 epochs of a cut of five minutes end with every switch.
 
-That has light traffic. By arithmetic, two thirds of `kestrel` are 324 MB an epoch, and each report has up to three holders. Sixty epochs are then about 15 GB at each of four aggregators, and the claim lapses while as much again is still free.
-So at that size a cut of five minutes needs aggregators with far more memory than the 16 GB that they usually take. Otherwise the site stays `missing` from the epochs that are over 40 s old when memory gets short. This was not run.
+That has light traffic. The claim lapses once an aggregator's frames take a twelfth of its pool, since the rest is kept for an outage of the majority, in which the frames must be stored and later copied.
+By arithmetic, two thirds of `kestrel` are 324 MB an epoch, and each of three surviving aggregators holds all of it. On a machine of 32 GB that is two epochs.
+So at that size **only the last 40 s of a cut of five minutes are revised,** and the site stays `missing` from the rest. This was not run. Doing better needs reports that wait on disk alone, and 60 merges afterwards.
 
 ## Clients
 
