@@ -189,6 +189,11 @@ public final class FollowerTracker {
     return alive > voters.size() / 2;
   }
 
+  /** Whether this node and the voters that answer it now are a majority. */
+  boolean hearsMajority(long term) {
+    return quorumNanos(term) > clock.monotonicNanos() - RESPONSIVE_NANOS;
+  }
+
   /** The voter best placed to lead instead. */
   public Optional<Follower> successor() {
     Set<String> voters = server.members().voters().keySet();

@@ -42,6 +42,7 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
   private final Clock clock;
   private final ScheduledExecutorService timer;
   private final long term;
+  private final long electedNanos;
   private final AtomicBoolean extraScheduled = new AtomicBoolean();
   private Future<?> schedule = CompletableFuture.completedFuture(null);
   private volatile Ack lastAck = new Ack(Heartbeat.NEVER, Heartbeat.NEVER);
@@ -60,6 +61,7 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
     this.clock = server.context().clock();
     this.timer = server.context().links().timer();
     this.term = server.info().getCurrentTerm();
+    this.electedNanos = clock.monotonicNanos();
   }
 
   void start() {
@@ -126,7 +128,8 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
       follower.updateLastRpcSendTime(true);
       votes.backoff().onLeaderHeard(term, clock.monotonicMs());
       int graceMs = STEP_DOWN_GRACE_MS + votes.backoff().extraTimeoutMs(clock.monotonicMs());
-      if (acceptedNanos() > sentNanos - TimeUnit.MILLISECONDS.toNanos(graceMs)) {
+      // The votes stand in for a first reply, which across sites may take longer than a timeout.
+      if (Math.max(acceptedNanos(), electedNanos) > sentNanos - TimeUnit.MILLISECONDS.toNanos(graceMs)) {
         follower.updateLastRpcResponseTime();
       }
       server

@@ -70,7 +70,13 @@ public final class RaftNode implements AutoCloseable {
   public CompletableFuture<?> resign() throws IOException {
     long term = server.info().getCurrentTerm();
     votes.onResigned(term);
-    return transferLeadership(TimeBudget.LEAD_TRANSFER_MS)
+    // A successor that is cut off with this node would raise its term without a pre-vote, and
+    // depose the majority's leader when the cut ends.
+    CompletableFuture<?> transfer =
+        followers.hearsMajority(term)
+            ? transferLeadership(TimeBudget.LEAD_TRANSFER_MS)
+            : CompletableFuture.completedFuture(null);
+    return transfer
         .handleAsync((reply, failure) -> stepDown(term))
         .thenCompose(steppedDown -> steppedDown)
         .thenAccept(

@@ -1,5 +1,7 @@
 package org.highwater.system.cluster;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +88,56 @@ class SitesIT {
     assertThat(verdict.passed()).as(verdict.report()).isTrue();
   }
 
+  /** A neighbour that was given the lead would raise it, and depose the next leader on its return. */
+  @Test
+  @Tag("timed")
+  void aLeadersSiteThatIsCutOffKeepsItsTerm() throws Exception {
+    LabSpec spec =
+        new LabSpec(directory, new SwitchTraffic.Generated(TRAFFIC))
+            .lightLoad()
+            .coordinators(5)
+            .switchesPerProcess(4)
+            .sites(new Sites(3, List.of(120), 0, false));
+    try (Cluster cluster = Cluster.up(spec);
+        HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
+      int cutOff = 0;
+      // The last site has one coordinator, and its loss moves the lead to a site with two.
+      for (int cuts = 0; cuts < 3 && cutOff < 2; cuts++) {
+        Thread.sleep(Epochs.LENGTH_MS);
+        String leader = client.call(Request.get("/v1/status")).path("leader").asText();
+        List<String> site = cluster.siteOf(leader);
+        String termBefore = termOf(cluster.process(leader));
+        cluster.cut(site, false);
+        Thread.sleep(Epochs.LENGTH_MS);
+        List<String> terms = new ArrayList<>();
+        for (LabProcess coordinator : cluster.coordinators()) {
+          if (site.contains(coordinator.name())) {
+            terms.add(termOf(coordinator));
+          }
+        }
+        assertThat(terms).containsOnly(termBefore);
+        cutOff = terms.size();
+        cluster.heal();
+        cluster.awaitHealthy();
+      }
+      assertThat(cutOff).isEqualTo(2);
+    }
+  }
+
+  private static String termOf(LabProcess coordinator) throws IOException {
+    return metricsOf(URI.create(requireNonNull(coordinator.api())))
+        .lines()
+        .filter(line -> line.startsWith("highwater_log_term "))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static String metricsOf(URI api) throws IOException {
+    try (InputStream metrics = api.resolve("/metrics").toURL().openStream()) {
+      return new String(metrics.readAllBytes(), UTF_8);
+    }
+  }
+
   private static void assertThatSwitchesAndClientsStayInTheirSites(Cluster cluster)
       throws Exception {
     try (HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
@@ -105,14 +157,11 @@ class SitesIT {
       assertThat(devices.findValuesAsText("home"))
           .containsExactly("coordinator-0", "coordinator-1", "coordinator-2", "coordinator-0");
       Thread.sleep(Epochs.LENGTH_MS + 1_000);
-      try (InputStream metrics =
-          cluster.apis().getLast().resolve("/metrics").toURL().openStream()) {
-        assertThat(new String(metrics.readAllBytes(), UTF_8))
+      assertThat(metricsOf(cluster.apis().getLast()))
             .contains(
                 "highwater_site_switches{site=\"site-0\"} 2.0",
                 "highwater_site_switches_missing{site=\"site-1\"} 0.0",
                 "highwater_site_round_trip_seconds{site=\"site-1\",to=\"site-2\"} 0.1");
-      }
     }
   }
 
