@@ -129,7 +129,8 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
       votes.backoff().onLeaderHeard(term, clock.monotonicMs());
       int graceMs = STEP_DOWN_GRACE_MS + votes.backoff().extraTimeoutMs(clock.monotonicMs());
       // The votes stand in for a first reply, which across sites may take longer than a timeout.
-      if (Math.max(acceptedNanos(), electedNanos) > sentNanos - TimeUnit.MILLISECONDS.toNanos(graceMs)) {
+      if (Math.max(acceptedNanos(), electedNanos)
+          > sentNanos - TimeUnit.MILLISECONDS.toNanos(graceMs)) {
         follower.updateLastRpcResponseTime();
       }
       server

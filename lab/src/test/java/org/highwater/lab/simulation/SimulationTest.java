@@ -76,12 +76,13 @@ class SimulationTest {
         .isEmpty();
   }
 
-  /** Across sites a healthy switch can still miss revision 0 (K-16), and nothing else may fail. */
+  /** Each of the further seeds once left a healthy switch out, or degraded a revision. */
   @Test
   @Tag("slow")
-  void answersAcrossSitesAreTrueAndOnTimeThroughSeededFaults() {
+  void everyPromiseHoldsAcrossSitesThroughSeededFaults() {
     List<Simulation.Result> runs =
-        LongStream.rangeClosed(1, 40)
+        LongStream.concat(
+                LongStream.rangeClosed(1, 40), LongStream.of(129, 205, 214, 371, 540, 679))
             .parallel()
             .mapToObj(
                 seed -> Simulation.run(seed, Scenario.SITES, FaultKind.of(Scenario.SITES), null))
@@ -91,9 +92,7 @@ class SimulationTest {
         .flatMap(Simulation.Result::faults)
         .map(Fault::kind)
         .contains(FaultKind.CUT_SITE, FaultKind.CUT_SITES_ONE_WAY);
-    assertThat(runs)
-        .flatMap(Simulation.Result::violations)
-        .allMatch(violation -> violation.startsWith(Promise.CONTRIBUTORS.name()));
+    assertThat(runs).flatMap(Simulation.Result::violations).isEmpty();
   }
 
   @Test

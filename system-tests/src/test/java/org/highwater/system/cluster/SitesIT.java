@@ -1,8 +1,7 @@
 package org.highwater.system.cluster;
 
-import java.util.ArrayList;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
@@ -88,7 +88,9 @@ class SitesIT {
     assertThat(verdict.passed()).as(verdict.report()).isTrue();
   }
 
-  /** A neighbour that was given the lead would raise it, and depose the next leader on its return. */
+  /**
+   * A neighbour that was given the lead would raise it, and depose the next leader on its return.
+   */
   @Test
   @Tag("timed")
   void aLeadersSiteThatIsCutOffKeepsItsTerm() throws Exception {
@@ -158,10 +160,10 @@ class SitesIT {
           .containsExactly("coordinator-0", "coordinator-1", "coordinator-2", "coordinator-0");
       Thread.sleep(Epochs.LENGTH_MS + 1_000);
       assertThat(metricsOf(cluster.apis().getLast()))
-            .contains(
-                "highwater_site_switches{site=\"site-0\"} 2.0",
-                "highwater_site_switches_missing{site=\"site-1\"} 0.0",
-                "highwater_site_round_trip_seconds{site=\"site-1\",to=\"site-2\"} 0.1");
+          .contains(
+              "highwater_site_switches{site=\"site-0\"} 2.0",
+              "highwater_site_switches_missing{site=\"site-1\"} 0.0",
+              "highwater_site_round_trip_seconds{site=\"site-1\",to=\"site-2\"} 0.1");
     }
   }
 
