@@ -437,8 +437,8 @@ public final class Admission implements AutoCloseable {
   /** The last epoch whose statistics are all in, or overdue. */
   private static long lastToldEpoch(List<TrafficStats> recentStats, long lookedMs) {
     long closed = Epochs.at(lookedMs) - 1;
-    boolean allTold = roundAt(lookedMs) == closed || !StatsCoverage.isAnyDue(recentStats, closed);
-    return allTold ? closed : closed - 1;
+    boolean overdue = lookedMs >= Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS;
+    return overdue || !StatsCoverage.isAnyDue(recentStats, closed) ? closed : closed - 1;
   }
 
   /** Most costs depend on flows, and the envelopes of sums on packets or bytes. */

@@ -32,6 +32,7 @@ import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.budget.Offers;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet.Forecast;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
@@ -151,7 +152,7 @@ public final class AdmissionPolicy {
   }
 
   /** As {@link UnchangedTraffic#holdsFor}. */
-  boolean standsForNextEpoch(List<Filter> filters, List<TrafficStats> forecasts, Catalog catalog) {
+  boolean standsForNextEpoch(List<Filter> filters, List<Forecast> forecasts, Catalog catalog) {
     return UnchangedTraffic.holdsFor(
         filters, new FilteredTrafficCache(standing(catalog).snapshot), catalog.plan(), forecasts);
   }

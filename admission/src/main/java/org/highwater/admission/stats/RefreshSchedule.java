@@ -35,6 +35,9 @@ public final class RefreshSchedule {
 
   private static final int MIX_BUCKETS = 4_096;
 
+  /** Of the whole network's sampled records. */
+  private static final double LEAST_SHIFT = 0.02;
+
   private long lastRound = -1;
   private long refreshedRound = -1;
   private double[] refreshedWeights = {};
@@ -101,7 +104,9 @@ public final class RefreshSchedule {
     lastRound = round;
     long restedMs = nowMs - endedMs;
     boolean urgent =
-        isAnyLarger(weights, refreshedWeights) || isAnyCoarser() || mix.hasRisenFrom(refreshedMix);
+        isAnyLarger(weights, refreshedWeights)
+            || isAnyCoarser()
+            || mix.hasRisenFrom(refreshedMix, LEAST_SHIFT);
     // Too large an envelope breaks no promise, so a fall is not worth a core during a merge.
     boolean fallen = isAnyLarger(refreshedWeights, weights);
     boolean changed = urgent || (fallen && (suits || tookMs < BRIEF_MS));

@@ -3,8 +3,9 @@ package org.highwater.admission.traffic;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.stream.DoubleStream;
-import org.highwater.core.flow.TrafficStats;
+import java.util.function.ToDoubleFunction;
+import org.highwater.core.catalog.Fleet.Forecast;
+import org.highwater.core.flow.TrafficMix;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Filter;
 
@@ -14,8 +15,14 @@ import org.highwater.core.query.Filter;
  * forecast before the close if its traffic has changed by more.
  */
 public final class UnchangedTraffic {
-  /** In a large fleet some light switch always has a burst, which changes no envelope. */
-  private static final double NEGLIGIBLE_PART = 0.01;
+  /** In a large fleet some switch's records always change, which moves no envelope. */
+  private static final double MOST_RESHAPED_PART = 0.02;
+
+  /**
+   * Large flows make a tenth of the light switches forecast more bytes in every epoch. While they
+   * expect no more than this part of the traffic, the whole stays within the default headroom.
+   */
+  private static final double MOST_SURGING_PART = 0.25;
 
   /**
    * A filter with fewer sampled records may be that of a flood which has just begun, and which is
@@ -29,11 +36,9 @@ public final class UnchangedTraffic {
    * @param forecasts of the epoch after the snapshot's
    */
   public static boolean holdsFor(
-      List<Filter> filters, FilteredTrafficCache traffic, Plan plan, List<TrafficStats> forecasts) {
-    TrafficSnapshot snapshot = traffic.snapshot;
-    return isNegligible(
-            forecasts.stream().mapToDouble(TrafficStats::packets), snapshot.switchPackets)
-        && isNegligible(forecasts.stream().mapToDouble(TrafficStats::bytes), snapshot.switchBytes)
+      List<Filter> filters, FilteredTrafficCache traffic, Plan plan, List<Forecast> forecasts) {
+    return isNegligible(forecasts, Forecast::packets, traffic.snapshot.switchPackets)
+        && isNegligible(forecasts, Forecast::bytes, traffic.snapshot.switchBytes)
         && filters.stream()
             .distinct()
             .allMatch(
@@ -43,13 +48,18 @@ public final class UnchangedTraffic {
   }
 
   /** An envelope covers the total, and the busiest switch too. */
-  private static boolean isNegligible(DoubleStream forecasts, SwitchFigure known) {
-    DoubleSummaryStatistics changed = forecasts.summaryStatistics();
-    return changed.getSum() <= NEGLIGIBLE_PART * Arrays.stream(known.sums).sum()
-        && changed.getMax() <= Arrays.stream(known.highest).max().orElse(0);
+  private static boolean isNegligible(
+      List<Forecast> forecasts, ToDoubleFunction<Forecast> figure, SwitchFigure known) {
+    double total = Arrays.stream(known.sums).sum();
+    double busiest = Arrays.stream(known.highest).max().orElse(0);
+    DoubleSummaryStatistics all = forecasts.stream().mapToDouble(figure).summaryStatistics();
+    double reshaped = forecasts.stream().filter(Forecast::reshaped).mapToDouble(figure).sum();
+    return reshaped <= MOST_RESHAPED_PART * total
+        && all.getSum() <= MOST_SURGING_PART * total
+        && all.getMax() <= TrafficMix.NOTABLE_RISE * busiest;
   }
 
-  private static boolean namesAny(Filter filter, List<TrafficStats> forecasts) {
+  private static boolean namesAny(Filter filter, List<Forecast> forecasts) {
     return !filter.device().isEmpty()
         && forecasts.stream().anyMatch(one -> filter.includesDevice(one.device()));
   }

@@ -40,12 +40,13 @@ class JustClosedEpochTest implements Fleet {
   private final Catalog catalog =
       new TestNetwork(AdmissionSettings.withHeadroom(2), SWITCHES).catalog();
   private final List<TrafficStats> told = new CopyOnWriteArrayList<>();
+  private final List<Forecast> forecasts = new CopyOnWriteArrayList<>();
   private volatile long nowMs = Epochs.closeMs(EPOCH) - 100;
 
   @Test
   void itsEnvelopeCoversAFloodThatSwitchesForetoldWithoutSamples() throws Exception {
     try (Admission admission = readyBeforeTheClose(1)) {
-      IntStream.range(0, SWITCHES).forEach(id -> foretell(id, PACKETS));
+      IntStream.range(0, SWITCHES / 20).forEach(id -> foretell(id, PACKETS));
 
       assertThat(envelopeOnceTold(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
     }
@@ -59,9 +60,11 @@ class JustClosedEpochTest implements Fleet {
   }
 
   @Test
-  void itDoesNotWaitWhileTheTrafficIsSteadyButForALightSwitchsBurst() {
+  void itDoesNotWaitWhileTheTrafficIsSteadyButForLightSwitchesBursts() {
     try (Admission admission = readyBeforeTheClose(1)) {
       foretell(5, PACKETS);
+      IntStream.range(10, 90)
+          .forEach(id -> forecasts.add(new Forecast(id, EPOCH, PACKETS, 100 * PACKETS, false)));
 
       assertThat(admission.whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))).isDone();
     }
@@ -121,6 +124,8 @@ class JustClosedEpochTest implements Fleet {
         admission
             .whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))
             .thenApply(known -> envelopeNow(admission));
+    // Admission looks several times meanwhile, and must not take the old statistics for the new.
+    Thread.sleep(400);
     tell(EPOCH, 7);
     return envelope.get();
   }
@@ -130,10 +135,12 @@ class JustClosedEpochTest implements Fleet {
   }
 
   private void foretell(int device, long packets) {
-    StatsMessage.Builder forecast =
-        StatsMessage.newBuilder().setForecast(true).setDevice(device).setEpoch(EPOCH);
-    forecast.setRecords(packets).setPackets(packets).setBytes(100 * packets);
-    told.add(TrafficStatsCodec.decode(forecast.build()));
+    forecasts.add(new Forecast(device, EPOCH, packets, 100 * packets, true));
+  }
+
+  @Override
+  public List<Forecast> forecastsOf(long epoch) {
+    return forecasts.stream().filter(one -> one.epoch() == epoch).toList();
   }
 
   private void tell(long epoch, int rowsOnThePort) {

@@ -51,9 +51,12 @@ public final class TrafficForecast {
   private static final int MIX_BUCKETS = 128;
 
   /**
-   * So many of an epoch's records are counted in its mix, however few the switch samples. They show
-   * a shift of about 3% of the records.
+   * Of a switch's records. In the lab's steady traffic, light switches show a shift of 2% in six
+   * epochs of ten, and one of this size in two of a thousand.
    */
+  private static final double LEAST_SHIFT = 0.08;
+
+  /** So many of an epoch's records are counted in its mix, however few the switch samples. */
   private static final int MIX_ROWS = 4_096;
 
   /** With more than this, the totals show a surge anyway. */
@@ -159,7 +162,7 @@ public final class TrafficForecast {
     lookedMs = coveredMs;
     flows = seen.getFlows();
     addressPairs = seen.getAddressPairs();
-    return whole;
+    return whole == null ? null : whole.setReshaped(true);
   }
 
   private StatsMessage.@Nullable Builder ofSurge(
@@ -174,13 +177,16 @@ public final class TrafficForecast {
   }
 
   private StatsMessage.@Nullable Builder ofChange(StatsMessage.Builder seen, double times) {
-    if (times * seen.getRecords() > SURGE * last.getRecords()
+    boolean hasShifted = mix.hasRisenFrom(mixLastEpoch, LEAST_SHIFT);
+    boolean hasMoreRecords = times * seen.getRecords() > SURGE * last.getRecords();
+    if (hasMoreRecords
         || times * seen.getPackets() > SURGE * last.getPackets()
         || times * seen.getBytes() > SURGE * last.getBytes()) {
-      return scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT);
+      return scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT)
+          .setReshaped(hasShifted || hasMoreRecords);
     }
     // Only the samples are news.
-    return mix.hasRisenFrom(mixLastEpoch) ? scaled(seen, 0, 1, 1).mergeFrom(last) : null;
+    return hasShifted ? scaled(seen, 0, 1, 1).mergeFrom(last).setReshaped(true) : null;
   }
 
   private StatsMessage.Builder scaled(

@@ -71,13 +71,14 @@ class TrafficForecastTest {
   }
 
   @Test
-  void aSwitchThatSamplesOneRecordStillNoticesAShiftOfATwentieth() {
-    assertThat(toldOfAShift(0, 0.05)).hasSize(1);
+  void aSwitchThatSamplesOneRecordStillNoticesAShiftOfATenthButNotALargeFlow() {
+    assertThat(toldOfAShift(0, 0.1)).singleElement().matches(StatsMessage.Builder::getReshaped);
+    assertThat(toldOfAShift(0, 0.05)).isEmpty();
   }
 
   @Test
   void aShiftAfterHalfTimeIsToldBeforeTheCloseWithoutSamples() {
-    assertThat(toldOfAShift(3_000, 0.2))
+    assertThat(toldOfAShift(3_000, 0.4))
         .singleElement()
         .matches(told -> told.getForecast() && told.getSampleCount() == 0);
   }

@@ -350,7 +350,7 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
-  public List<TrafficStats> forecastsOf(long epoch) {
+  public List<Forecast> forecastsOf(long epoch) {
     return recentStats.forecastsOf(epoch);
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Fleet.Forecast;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
@@ -77,7 +78,7 @@ final class TrafficStatsHistory {
 
   private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
   private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
-  private final Map<Integer, TrafficStats> lastForecasts = new ConcurrentHashMap<>();
+  private final Map<Integer, Forecast> lastForecasts = new ConcurrentHashMap<>();
   private final BitSet heardSwitches = new BitSet();
 
   /** By switch, the longest wait for exports that it states, if any. */
@@ -108,7 +109,12 @@ final class TrafficStatsHistory {
     if (stats.getForecast()) {
       lastForecasts.put(
           stats.getDevice(),
-          TrafficStatsCodec.decode(TrafficStatsCodec.withoutSamples(stats.toBuilder()).build()));
+          new Forecast(
+              stats.getDevice(),
+              stats.getEpoch(),
+              stats.getPackets(),
+              stats.getBytes(),
+              stats.getReshaped()));
       put(stats.getDevice(), Heard.of(before.sealed, before.last, stats));
     } else if (before.sealed.stream().noneMatch(one -> one.epoch() == stats.getEpoch())) {
       int size = before.sealed.size();
@@ -194,7 +200,7 @@ final class TrafficStatsHistory {
   }
 
   /** As {@link org.highwater.core.catalog.Fleet#forecastsOf}. */
-  List<TrafficStats> forecastsOf(long epoch) {
+  List<Forecast> forecastsOf(long epoch) {
     return lastForecasts.values().stream().filter(one -> one.epoch() == epoch).toList();
   }
 

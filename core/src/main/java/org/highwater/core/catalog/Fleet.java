@@ -143,9 +143,17 @@ public interface Fleet {
   /** Each switch's last few statistics messages, however old, in no order. */
   List<TrafficStats> recentStats();
 
-  /** The totals that switches forecast for an epoch, even if they have since told of all of it. */
-  default List<TrafficStats> forecastsOf(long epoch) {
-    return recentStats().stream().filter(one -> one.forecast() && one.epoch() == epoch).toList();
+  /**
+   * A switch's word, before an epoch's close, that its traffic in that epoch has changed.
+   *
+   * @param reshaped whether its records have surged in number or shifted in kind, and not merely
+   *     grown in size
+   */
+  record Forecast(int device, long epoch, long packets, long bytes, boolean reshaped) {}
+
+  /** Even of the switches that have since told of the whole epoch. */
+  default List<Forecast> forecastsOf(long epoch) {
+    return List.of();
   }
 
   /** Unix milliseconds that both the voters' and the switches' clocks have passed. */

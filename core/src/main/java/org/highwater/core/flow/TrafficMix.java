@@ -12,9 +12,6 @@ public final class TrafficMix {
   /** So many that none of thousands of buckets passes by chance. */
   private static final double STANDARD_ERRORS = 4.5;
 
-  /** Of all rows. Single large flows make smaller rises in every epoch. */
-  private static final double LEAST_RISE = 0.02;
-
   /** Of 16 bits each. One that is full stays so. */
   private final char[] counts;
 
@@ -58,8 +55,9 @@ public final class TrafficMix {
 
   /**
    * @param before with as many buckets
+   * @param leastRise as a part of all rows, since large flows make small rises in every epoch
    */
-  public boolean hasRisenFrom(TrafficMix before) {
+  public boolean hasRisenFrom(TrafficMix before, double leastRise) {
     if (rows == 0 || before.rows == 0) {
       return false;
     }
@@ -68,7 +66,7 @@ public final class TrafficMix {
       double expected = times * before.counts[bucket];
       double error = Math.sqrt(times * (counts[bucket] + before.counts[bucket]));
       if (counts[bucket] > NOTABLE_RISE * expected
-          && counts[bucket] - expected > Math.max(STANDARD_ERRORS * error, LEAST_RISE * rows)) {
+          && counts[bucket] - expected > Math.max(STANDARD_ERRORS * error, leastRise * rows)) {
         return true;
       }
     }
