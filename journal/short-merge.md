@@ -35,9 +35,39 @@ Here a scan without a suitable guess is sketched again, in shards of its own. A 
 
 A first form forgot old guesses only where they were used, at the initiator. `GrowthTest` caught the others growing.
 
+## Reducing in the leader's site
+
+Participants outside the site of the log's leader get a weight of 0, so scans, totals and proposals stay inside that site. If it has no participant, or there is no leader, the site with the most switches reduces, which costs one trip and not three.
+Two coordinators may then assemble all twelve groups, so 16 proposals may be in flight and not 4. That was not measured by itself.
+The price is that one site does all the reducing, and takes in all counts.
+
+## What each step gained
+
+One build chose the steps by the epoch's number modulo 4, so the four variants took turns within each run. Each row adds one step to the row above. A wait is until an epoch's last answer was read, in ms.
+
+| | simulation, coordinators 0 ms apart | the same, 90 ms apart | trips by that difference | real processes: median (range) |
+| --- | ---: | ---: | ---: | ---: |
+| requested after the last seal | 308 | 777 | 10.4 | 1,164 (1,116 to 1,430) |
+| the standing request | 294 | 681 | 8.6 | 1,098 (731 to 1,456) |
+| sketches on a guess | 267 | 565 | 6.6 | 897 (676 to 1,132) |
+| the leader's site reduces | 260 | 535 | 6.1 | 705 (624 to 754) |
+
+The simulation's figures are means of 24 epochs of `SITES`, with seeds 921 to 928. Its tasks take up to 40 ms at random, which hides part of a trip, and its trips include the commit's.
+The real run was `lab bench --profile kestrel,switches=1000 --recorded --smooth --sites 3 --round-trip-ms 90 --coordinators 5 --epochs 20` on a recording of seed 1, which had 408 queries. It has six epochs of each variant, one of them in the warm-up. TCP's slow start was as the kernel has it, and the 32-core machine had a load of about 70 from other work.
+Every answer had every switch and equalled the recording's. In all twelve epochs with guesses, no scan was sketched again.
+
+So the target of 500 ms was missed by 200 ms there. In a typical epoch of the last row, the last aggregator began at 83 ms and had decoded at 144. The totals were in at 440, the answers committed at 597, and read at 708.
+Six trips are 270 ms of that. From the declarations' arrival to the totals took 170 to 260 ms, of which 90 are trips.
+
+The product's code gained 1,016 lines and lost 291.
+
+## Coupons ahead of the close: not built
+
+The prototype gained 4 ms by it on links with room, and 400 ms only under BBR, whose probing shrinks the window. It needs a reducer to hold parts across the close, and a second way for counts to arrive. We did not measure it again.
+
 ## Provisional merges: not quite needless
 
-We deleted them in the commit "Request an epoch's merge before its close", and three fault tests failed. In each, one switch forces the cutoff, and the workers are so slow that a merge from the cutoff misses the last resort. With tasks of 150 ms, revision 0 then had 20 switches of 60, and not 59.
+We deleted them in `02b01bb5`, and three fault tests failed. In each, one switch forces the cutoff, and the workers are so slow that a merge from the cutoff misses the last resort. With tasks of 150 ms, revision 0 then had 20 switches of 60, and not 59.
 
 With guessed sketches, the two tests with tasks of 150 ms pass without any provisional merge. The third, whose tasks take up to 340 ms, still does not. A merge has six tasks in a row, and only answers that were made before the cutoff can be on time then.
 So one provisional merge stays, in small epochs. Large epochs have none, since that is where a second merge starves the first. The second turn, and its exception for paced links, are gone.
@@ -46,4 +76,5 @@ So one provisional merge stays, in small epochs. Large epochs have none, since t
 
 A pause of over 280 ms puts a coordinator out of the view for 5 s, though it goes on with its part of the merge. The scheduler then started a second merge at the cutoff, without that coordinator's switches. It competed with the first, and if it won, its partial answers needed a revision.
 A large epoch now starts no second merge while the first one's participants all hear each other. `LargeEpochTest` counted two merges without that, and one with it.
+It covers a merge that has all its switches. A pause before the last seal still moves that coordinator's switches, and the epoch waits for them to send again.
 The cost is that a participant which goes silent in mid-merge, without closing its sockets, is replaced after 750 ms and not 280, in large epochs only.

@@ -167,11 +167,6 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return quietDeliveryMs() + PAUSE_TOLERANCE_MS;
   }
 
-  /** From the close: a switch with a full uplink has sent everything, if it kept its home. */
-  public int busyDeliveryMs() {
-    return quietDeliveryMs() + UPLINK_WINDOW_MS;
-  }
-
   /**
    * From the close: an epoch that is still unanswered is copied whole to its standbys. After a
    * failure much later than this, switches could not send it again by the cutoff.
