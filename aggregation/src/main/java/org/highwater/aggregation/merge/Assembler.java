@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -369,8 +370,16 @@ final class Assembler {
     return divided
         .addAllScans(Shards.deal(fresh, freshShards))
         .setShards(guess.getShards() + freshShards)
+        .setLacksSwitches(lacksSwitches())
         .setBestShards(partitionsFor(totals.stream().mapToLong(total -> total.words).sum()))
         .build();
+  }
+
+  private boolean lacksSwitches() {
+    int enrolled = merge.catalog.enrolled().size();
+    return !merge.request.getExtension()
+        && Stream.concat(questions.stream(), ofWindows.stream())
+            .anyMatch(each -> each.question().basis().devices().size() < enrolled);
   }
 
   private Scan shaped(Scan.Builder scan, Total total) {

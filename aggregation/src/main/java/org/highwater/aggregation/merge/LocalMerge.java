@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.kept.EarlierLayout;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class LocalMerge implements AutoCloseable {
   private final List<Workers> allWorkers = new ArrayList<>();
   private volatile int sinceCloseMs;
   private int groupsLeft;
+  private MergeRequest firstRequest = MergeRequest.getDefaultInstance();
 
   /** Runs everything on the calling thread. */
   public LocalMerge(long epoch, Catalog catalog, int participantCount, long seed) {
@@ -193,8 +195,13 @@ public final class LocalMerge implements AutoCloseable {
       request.addParticipants(Integer.toString(i));
       request.addSwitches(SwitchSets.write(whole.intersect(switches).toBitSet()));
     }
-    sentBytes.clear();
     Map<Long, Answer> before = log.newestAnswers();
+    if (before.isEmpty()) {
+      firstRequest = request.build();
+    } else {
+      EarlierLayout.copy(firstRequest, request.setRevision(true));
+    }
+    sentBytes.clear();
     MergeMessage.Builder message = MergeMessage.newBuilder().setMerge(random.nextLong());
     groupsLeft = request.getGroups();
     participants.forEach(each -> each.onMessage(message.setRequest(request).build()));

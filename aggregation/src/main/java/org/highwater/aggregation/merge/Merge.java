@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.wire.message.Scan;
+import org.highwater.aggregation.kept.KeptCounts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -368,8 +370,14 @@ final class Merge {
     return MergeMessage.newBuilder().setMerge(id).setGroup(group).setShard(shard);
   }
 
-  private static Part part(int scan, ByteString data) {
-    return Part.newBuilder().setScan(scan).setData(data).build();
+  /** The id of the counts that this participant makes in this merge. */
+  long ownBatch() {
+    return id + participants().indexOf(host.name());
+  }
+
+  KeptCounts.Place placeOf(Scan scan, int partition) {
+    long measurement = requireNonNull(queries.get(scan.getQuery())).measurement().id();
+    return new KeptCounts.Place(scan.getQuery(), measurement, partition);
   }
 
   /**
@@ -377,8 +385,15 @@ final class Merge {
    * #runScans}. If any of it throws, only the scan's own queries suffer.
    */
   DividedTask<List<Part>> partsOf(int scan, Supplier<DividedTask<List<ByteString>>> work) {
+    return builtPartsOf(
+        scan,
+        () -> work.get().then(made -> made.stream().map(data -> Part.newBuilder().setData(data)).toList()));
+  }
+
+  /** The same for work whose parts have more than data. */
+  DividedTask<List<Part>> builtPartsOf(int scan, Supplier<DividedTask<List<Part.Builder>>> work) {
     AtomicBoolean failed = new AtomicBoolean();
-    DividedTask<List<ByteString>> task = attempt(work, failed);
+    DividedTask<List<Part.Builder>> task = attempt(work, failed);
     if (task == null) {
       return DividedTask.done(List.of(failedPart(scan)));
     }
@@ -390,10 +405,10 @@ final class Merge {
         new DividedTask<>(
             pieces,
             () -> {
-              List<ByteString> made = failed.get() ? null : attempt(task.join(), failed);
+              List<Part.Builder> made = failed.get() ? null : attempt(task.join(), failed);
               return made == null
                   ? List.of(failedPart(scan))
-                  : made.stream().map(data -> part(scan, data)).toList();
+                  : made.stream().map(part -> part.setScan(scan).build()).toList();
             });
     return pieces.size() > 1 ? parts : DividedTask.done(parts.runHere());
   }

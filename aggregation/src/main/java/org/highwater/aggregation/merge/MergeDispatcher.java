@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.core.time.Epochs;
+import org.highwater.aggregation.kept.KeptCounts;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -131,7 +133,7 @@ public final class MergeDispatcher {
 
     Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
-      scanner = new Scanner(merge, precombiner);
+      scanner = new Scanner(merge, precombiner, kept);
       isStanding = merge.request.hasAwaited();
       switches =
           (isStanding ? List.of(merge.request.getAwaited()) : merge.request.getSwitchesList())
@@ -148,7 +150,7 @@ public final class MergeDispatcher {
 
     Reducer reducer(int group, int shard) {
       return reducers.computeIfAbsent(
-          new Shard(group, shard), unused -> new Reducer(merge, group, shard));
+          new Shard(group, shard), unused -> new Reducer(merge, group, shard, kept));
     }
   }
 
@@ -156,6 +158,7 @@ public final class MergeDispatcher {
 
   final Precombiner precombiner;
 
+  private final KeptCounts kept = new KeptCounts();
   private final ScanGuesses guesses = new ScanGuesses();
   private final Host host;
   private final LongPredicate awaitsCopies;
@@ -305,6 +308,7 @@ public final class MergeDispatcher {
       windowQueues.values().forEach(queue -> queue.tick(merging::contains, now));
     }
     precombiner.tick();
+    kept.expire(Epochs.at(host.clusterTimeMs().getAsLong()));
     pollScanners();
   }
 

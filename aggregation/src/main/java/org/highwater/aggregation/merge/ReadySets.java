@@ -106,6 +106,11 @@ final class ReadySets {
         && counted.countsAllBelow(nextSender);
   }
 
+  /** A new set of the buckets of which the sets have rows. */
+  BitSet buckets() {
+    return (BitSet) taken.clone();
+  }
+
   List<ByteString> sets() {
     return sets;
   }

@@ -1,5 +1,9 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.sketch.Shards;
+import org.highwater.aggregation.kept.KeptCounts;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -33,6 +37,11 @@ final class Reducer {
   private final Merge merge;
   private final int group;
   private final int shard;
+  private final KeptCounts kept;
+
+  /** By scan, the batches of earlier merges that the scanners were told not to send again. */
+  private final Map<Integer, Map<Long, List<ByteString>>> held = new ConcurrentHashMap<>();
+
   private List<Part> parts = new ArrayList<>();
   private int finishedSenders;
   private boolean pruned;
@@ -40,7 +49,8 @@ final class Reducer {
   /** Null until it arrives. A quicker participant's sketches can come first. */
   private @Nullable Scans request;
 
-  Reducer(Merge merge, int group, int shard) {
+  Reducer(Merge merge, int group, int shard, KeptCounts kept) {
+    this.kept = kept;
     this.merge = merge;
     this.group = group;
     this.shard = shard;
@@ -69,7 +79,7 @@ final class Reducer {
     if (pruned) {
       merge.runScans(
           Integer.MAX_VALUE,
-          () -> forEachScan(received, this::totals),
+          () -> forEachScan(received, this::totalsOf),
           totals ->
               merge.sendParts(
                   merge.assemblerOf(group), totals, merge.message(group, shard)::setTotals));
@@ -77,9 +87,7 @@ final class Reducer {
       pruned = true;
       merge.runScans(
           Integer.MAX_VALUE,
-          () ->
-              forEachScan(
-                  received, (scan, data) -> DividedTask.done(Sketch.candidates(data, scan))),
+          () -> forEachScan(received, this::candidatesOf),
           candidates ->
               merge.sendToAll(
                   merge
@@ -89,7 +97,7 @@ final class Reducer {
   }
 
   private List<DividedTask<List<Part>>> forEachScan(
-      List<Part> received, BiFunction<Scan, List<byte[]>, DividedTask<ByteString>> reduce) {
+      List<Part> received, BiFunction<Integer, List<Part>, DividedTask<Part.Builder>> reduce) {
     Map<Integer, List<Part>> byScan = new TreeMap<>();
     for (Part part : received) {
       if (!requireNonNull(request).getScans(part.getScan()).getUnused()) {
@@ -99,14 +107,44 @@ final class Reducer {
     List<DividedTask<List<Part>>> reduced = new ArrayList<>();
     byScan.forEach(
         (index, ofScan) -> {
-          Scan scan = requireNonNull(request).getScans(index);
-          List<byte[]> data = ofScan.stream().map(part -> part.getData().toByteArray()).toList();
           reduced.add(
               ofScan.stream().anyMatch(Part::getFailed)
                   ? DividedTask.done(List.of(Merge.failedPart(index)))
-                  : merge.partsOf(index, () -> reduce.apply(scan, data).then(List::of)));
+                  : merge.builtPartsOf(index, () -> reduce.apply(index, ofScan).then(List::of)));
         });
     return reduced;
+  }
+
+  private DividedTask<Part.Builder> candidatesOf(int index, List<Part> sketches) {
+    Scan scan = requireNonNull(request).getScans(index);
+    List<byte[]> data = sketches.stream().map(part -> part.getData().toByteArray()).toList();
+    Map<Long, List<ByteString>> batches = kept.received(merge.rows, placeOf(scan));
+    held.put(index, batches);
+    return DividedTask.done(
+        Part.newBuilder().setData(Sketch.candidates(data, scan)).addAllHeldBatches(batches.keySet()));
+  }
+
+  private DividedTask<Part.Builder> totalsOf(int index, List<Part> counts) {
+    Scan scan = requireNonNull(request).getScans(index);
+    Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
+    for (Part part : counts) {
+      for (long id : part.getHeldBatchesList()) {
+        batches.put(id, requireNonNull(requireNonNull(held.get(index)).get(id)));
+      }
+      if (part.getHeldBatchesCount() == 0) {
+        batches.computeIfAbsent(part.getBatch(), _ -> new ArrayList<>()).add(part.getData());
+      }
+    }
+    if (requireNonNull(request).getLacksSwitches()) {
+      kept.keepReceived(merge.rows, placeOf(scan), batches);
+    }
+    List<byte[]> data =
+        batches.values().stream().flatMap(List::stream).map(ByteString::toByteArray).toList();
+    return totals(scan, data).then(Part.newBuilder()::setData);
+  }
+
+  private KeptCounts.Place placeOf(Scan scan) {
+    return merge.placeOf(scan, Shards.partitionIn(requireNonNull(request), scan, shard));
   }
 
   /** The keys that reach the cutoff, from all participants' counts of one partition. */

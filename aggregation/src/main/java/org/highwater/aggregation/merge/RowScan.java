@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.kept.SentCounts;
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -146,10 +148,7 @@ final class RowScan {
             if (ready != null) {
               return ready.countRest(rows, scan.getLevel(), candidates, share);
             }
-            var counter =
-                new CandidateCounter(rows, scan.getLevel(), buckets, candidates, share, secretSeed);
-            rows.readBuckets(buckets, chosen, counter);
-            return counter.write(CouponSets.ReportFilter.ALL);
+            return countFrom(0, scan, buckets, chosen, share);
           });
     }
     List<ByteString> readySets = ready == null ? List.of() : ready.sets();
@@ -157,6 +156,41 @@ final class RowScan {
         pieces,
         counts ->
             Stream.concat(readySets.stream(), counts.stream().flatMap(List::stream)).toList());
+  }
+
+  /** The same for only what earlier merges have not counted, in these buckets. */
+  DividedTask<List<ByteString>> countRest(
+      Scan scan, int partition, BitSet chosen, SentCounts earlier) {
+    Buckets buckets = new Buckets(partition, scan.getPartitions(), scan.getBuckets());
+    BitSet newBuckets = (BitSet) chosen.clone();
+    newBuckets.andNot(earlier.buckets());
+    Senders added = senders.minus(earlier.senders());
+    int firstSort = earlier.firstSortOf(added);
+    int count = piecesOf(rows, buckets, scan.getLevel());
+    List<Supplier<List<ByteString>>> pieces = new ArrayList<>();
+    for (int each = 0; each < count; each++) {
+      Senders ofAdded = added.share(each, count);
+      Senders ofEarlier = earlier.senders().share(each, count);
+      pieces.add(
+          () ->
+              Stream.concat(
+                      countFrom(firstSort, scan, buckets, chosen, ofAdded).stream(),
+                      countFrom(0, scan, buckets, newBuckets, ofEarlier).stream())
+                  .toList());
+    }
+    return DividedTask.of(pieces, counts -> counts.stream().flatMap(List::stream).toList());
+  }
+
+  private List<ByteString> countFrom(
+      int firstSort, Scan scan, Buckets buckets, BitSet chosen, Senders counted) {
+    if (chosen.isEmpty() || !counted.countsAny()) {
+      return List.of();
+    }
+    long[] bits = Arrays.copyOf(chosen.toLongArray(), scan.getBuckets() / Long.SIZE);
+    var counter = new CandidateCounter(rows, scan.getLevel(), buckets, bits, counted, secretSeed);
+    BitSet none = new BitSet();
+    rows.readBuckets(buckets, sort -> sort < firstSort ? none : chosen, counter);
+    return counter.write(CouponSets.ReportFilter.ALL);
   }
 
   static int piecesOf(MeasurementRows rows, Buckets partition, int level) {

@@ -1,5 +1,8 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.kept.KeptCounts;
+import org.highwater.aggregation.kept.SentCounts;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -43,6 +46,7 @@ final class Scanner {
 
   private final Merge merge;
   private final Precombiner precombiner;
+  private final KeptCounts kept;
 
   /** The part of the merge's switches that it was given. */
   private final double share;
@@ -69,7 +73,8 @@ final class Scanner {
 
   private boolean declared;
 
-  Scanner(Merge merge, Precombiner precombiner) {
+  Scanner(Merge merge, Precombiner precombiner, KeptCounts kept) {
+    this.kept = kept;
     this.precombiner = precombiner;
     this.merge = merge;
     joinedMs = merge.sinceCloseMs();
@@ -337,18 +342,54 @@ final class Scanner {
       parts.add(
           each.getFailed()
               ? DividedTask.done(List.of(each))
-              : merge.partsOf(each.getScan(), () -> count(scan, partition, each.getData())));
+              : merge.builtPartsOf(each.getScan(), () -> count(scan, partition, each, request.getLacksSwitches())));
     }
     return parts;
   }
 
-  private DividedTask<List<ByteString>> count(Scan scan, int partition, ByteString candidates) {
+  /** Counts one partition, or only what is new in it if an earlier merge's counts are kept. */
+  private DividedTask<List<Part.Builder>> count(
+      Scan scan, int partition, Part candidates, boolean keeps) {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
-    return rowsOf(scan)
-        .count(
-            scan,
-            partition,
-            Sketch.bitsOf(candidates),
-            precombiner.setsOf(merge.rows, measurement, partition));
+    RowScan rows = rowsOf(scan);
+    long[] bits = Sketch.bitsOf(candidates.getData());
+    BitSet chosen = BitSet.valueOf(bits);
+    if (chosen.isEmpty()) {
+      return DividedTask.done(List.of());
+    }
+    // In this order, so that each row of an earlier sort has a lower sender.
+    int nextSort = merge.rows.of(measurement).nextSort();
+    int nextSender = merge.rows.senders();
+    KeptCounts.Place place = merge.placeOf(scan, partition);
+    SentCounts earlier = merge.request.getRevision() ? kept.sent(merge.rows, place) : null;
+    Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
+    List<Part.Builder> parts = new ArrayList<>();
+    BitSet partBuckets = new BitSet();
+    DividedTask<List<ByteString>> counting;
+    if (earlier != null && earlier.suit(scan, rows.senders(), chosen)) {
+      chosen.or(earlier.buckets());
+      partBuckets.or(earlier.partBuckets());
+      batches.putAll(earlier.batches());
+      parts.addAll(earlier.partsFor(candidates.getHeldBatchesList()));
+      counting = rows.countRest(scan, partition, chosen, earlier);
+    } else {
+      ReadySets ready = precombiner.setsOf(merge.rows, measurement, partition);
+      partBuckets.or(ready == null ? partBuckets : ready.buckets());
+      partBuckets.andNot(chosen);
+      counting = rows.count(scan, partition, bits, ready);
+    }
+    return counting.then(
+        fresh -> {
+          parts.addAll(SentCounts.partsOf(merge.ownBatch(), fresh));
+          if (keeps) {
+            batches.put(merge.ownBatch(), fresh);
+            kept.keepSent(
+                merge.rows,
+                place,
+                new SentCounts(
+                    scan, rows.senders(), chosen, partBuckets, nextSort, nextSender, batches));
+          }
+          return parts;
+        });
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.kept.KeptCounts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -307,7 +308,7 @@ public final class SoloMerge {
     Function<List<ByteString>, Outcome> reduce =
         counts ->
             Outcome.after(
-                new Reducer(merge, 0, 0)
+                new Reducer(merge, 0, 0, new KeptCounts())
                     .totals(scan, counts.stream().map(ByteString::toByteArray).toList()),
                 answer);
     byte[] sketch = rows.sketch(scan, 0).toByteArray();

@@ -62,6 +62,11 @@ public final class ExpectedSwitches {
     return awaited;
   }
 
+  boolean leavesOutSlowSwitches(long epoch, Catalog catalog) {
+    BitSet heard = keepingUp.apply(TimeBudget.EXPIRY_MS);
+    return !slow.notWorthWaitingFor(epoch, heard, catalog).isEmpty();
+  }
+
   /** Whether many of these have not even delivered the epoch before. */
   boolean areManyAnEpochBehind(BitSet awaited, long epoch, Catalog catalog) {
     if (catalog.plan().activeIn(epoch - 1).isEmpty()) {

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.publish;
 
+import org.highwater.aggregation.kept.EarlierLayout;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -66,6 +67,9 @@ public final class MergeScheduler {
    * judgement, as a tenth of the 10 s in which it is due.
    */
   private static final int REVISION_DELAY_MS = 1_000;
+
+  /** There are only a few slow switches, and each is to be in a revision within a second. */
+  private static final int SLOW_REVISION_DELAY_MS = TimeBudget.PAUSE_TOLERANCE_MS;
 
   /**
    * An extension has a wider bound than a merge of all reports. So it waits until none has come for
@@ -151,6 +155,9 @@ public final class MergeScheduler {
 
     boolean hadProvisionalMerge;
 
+    /** The last one for its first answers. */
+    MergeRequest firstRequest = MergeRequest.getDefaultInstance();
+
     /**
      * Whether its last revision may have left out windows, which may yet gain by the same switches.
      */
@@ -180,6 +187,7 @@ public final class MergeScheduler {
   private final ReportLocations locations;
   private final EpochWatermark watermark;
   private final FirstMergeTiming timing;
+  private final ExpectedSwitches expected;
   private final Function<String, BitSet> homes;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
@@ -218,6 +226,7 @@ public final class MergeScheduler {
     this.merges = merges;
     this.locations = locations;
     this.watermark = watermark;
+    this.expected = expected;
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     this.homes = homes;
     this.random = random;
@@ -469,7 +478,7 @@ public final class MergeScheduler {
         owed.trigger() == Trigger.EXTENSION
             ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
                 >= extensionDelayMs(catalog)
-            : now - state.revisableSinceMs >= REVISION_DELAY_MS
+            : now - state.revisableSinceMs >= revisionDelayMs(epoch, catalog)
                 || state.available == state.availableAtMissedEdit
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
     if (!ready.isEmpty()
@@ -482,6 +491,10 @@ public final class MergeScheduler {
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
+  }
+
+  private int revisionDelayMs(long epoch, Catalog catalog) {
+    return expected.leavesOutSlowSwitches(epoch, catalog) ? SLOW_REVISION_DELAY_MS : REVISION_DELAY_MS;
   }
 
   /**
@@ -762,6 +775,11 @@ public final class MergeScheduler {
           && (attempt.isRevision || Windows.awaitsEarlierEpoch(host.log(), query, epoch))) {
         request.setFollowsEpoch(earlier).putFollowsRevisions(query.number(), awaited);
       }
+    }
+    if (attempt.isRevision) {
+      EarlierLayout.copy(state.firstRequest, request);
+    } else {
+      state.firstRequest = request.build();
     }
     LOG.debug(
         "Merging epoch {} ({}) {} ms after its close: {} switches on {}",

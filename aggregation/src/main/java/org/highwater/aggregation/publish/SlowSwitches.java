@@ -147,6 +147,12 @@ public final class SlowSwitches {
         : new BitSet();
   }
 
+  /** A new set of the slow switches, if they are few enough for the epoch to do without them. */
+  public BitSet likelyLeftOut(long epoch, Catalog catalog) {
+    BitSet slow = slowIn(epoch);
+    return slow.cardinality() <= mostLeftOut(catalog) ? slow : new BitSet();
+  }
+
   private boolean carryLittle(BitSet slow, long epoch) {
     double bytes = 0;
     double packets = 0;

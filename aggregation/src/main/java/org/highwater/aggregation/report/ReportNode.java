@@ -172,6 +172,7 @@ public final class ReportNode {
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
+    decoder.defer(epoch -> slow.likelyLeftOut(epoch, catalog));
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
             name,

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.rows;
 
+import java.util.function.LongFunction;
+import java.util.BitSet;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -78,6 +80,7 @@ public final class Decoder {
   private final List<EpochRows> live = new ArrayList<>();
 
   private Runnable onProgress = () -> {};
+  private LongFunction<BitSet> deferred = _ -> new BitSet();
   private int tasksRunning;
   private int sortsRunning;
 
@@ -105,6 +108,15 @@ public final class Decoder {
   /** Sets what runs after each batch. */
   public void setListener(Runnable listener) {
     onProgress = listener;
+  }
+
+  /**
+   * Names for each epoch the switches that its first merge will probably lack. Their frames wait
+   * until a merge asks for them, since their rows would spoil what is combined ahead of the close,
+   * and a revision would have to pick them out from among all the others.
+   */
+  public void defer(LongFunction<BitSet> switches) {
+    deferred = switches;
   }
 
   /** The epoch's rows, for a merge, which must end with {@link EpochRows#endMerge}. */
@@ -171,7 +183,7 @@ public final class Decoder {
     long current = Epochs.at(now);
     for (EpochReports held : store.epochs().subMap(current - 1, true, current, true).values()) {
       EpochRows rows = rowsOf(held, plan);
-      rows.queueOwnFrames();
+      rows.queueOwnFrames(deferred.apply(held.epoch()));
       if (!isTimeToSort(now - Epochs.closeMs(held.epoch()))) {
         rows.nextSortMs = now;
       } else if (now >= rows.nextSortMs

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.rows;
 
+import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -163,12 +164,19 @@ public final class EpochRows {
     return references == 0;
   }
 
-  /** Queues what this coordinator's own switches have sent since the last call. */
-  void queueOwnFrames() {
+  /**
+   * Queues what this coordinator's own switches have sent since the last call.
+   *
+   * @param deferred switches whose frames wait until a merge asks for them
+   */
+  void queueOwnFrames(BitSet deferred) {
     List<StoredFrame> own = reports.framesToDecode();
     for (; framesQueued < own.size(); framesQueued++) {
-      queue.add(own.get(framesQueued).from());
-      queuedBytes += own.get(framesQueued).length();
+      StoredFrame frame = own.get(framesQueued);
+      if (!deferred.get(frame.from().device())) {
+        queue.add(frame.from());
+        queuedBytes += frame.length();
+      }
     }
   }
 

@@ -54,6 +54,20 @@ public final class Senders {
     return new Senders(this, sender -> keepsDevice.test(devices[sender]));
   }
 
+  /** Those that the others do not count. Both are of the same rows. */
+  public Senders minus(Senders others) {
+    return new Senders(this, sender -> others.device(sender) == LEFT_OUT);
+  }
+
+  public boolean containsAll(Senders others) {
+    for (int sender = 0; sender < others.devices.length; sender++) {
+      if (others.devices[sender] != LEFT_OUT && device(sender) == LEFT_OUT) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** One of so many disjoint shares, which together are all. */
   public Senders share(int index, int shares) {
     return shares == 1 ? this : new Senders(this, sender -> sender % shares == index);
@@ -87,6 +101,15 @@ public final class Senders {
   }
 
   public boolean countsAny() {
-    return Arrays.stream(devices).anyMatch(device -> device != LEFT_OUT);
+    return countsAnyBelow(devices.length);
+  }
+
+  public boolean countsAnyBelow(int senders) {
+    for (int sender = 0; sender < Math.min(senders, devices.length); sender++) {
+      if (devices[sender] != LEFT_OUT) {
+        return true;
+      }
+    }
+    return false;
   }
 }

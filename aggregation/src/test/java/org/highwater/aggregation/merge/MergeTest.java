@@ -247,6 +247,59 @@ class MergeTest {
     assertThat(pool.usedBytes()).isLessThan(before * 5 / 4);
   }
 
+  /**
+   * Late switches may have been decoded and sorted with the others or not, may raise the level, and
+   * may have a fifth of the traffic. The first merge may use coupons that were combined ahead.
+   */
+  @Property(tries = 40, seed = "1")
+  @Tag("slow")
+  void eachOfSeveralRevisionsCountsExactlyWhatItsContributorsReported(@ForAll long seed) {
+    Random random = new Random(seed);
+    boolean distinct = random.nextInt(4) > 0;
+    Epoch epoch =
+        new Epoch(
+            random.nextBoolean() ? SOURCE : BOTH,
+            distinct ? DISTINCT : BYTES,
+            distinct ? 400 : 200,
+            random);
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 1 + random.nextInt(3), seed);
+    int timely = SWITCHES - 4;
+    int arrived = timely + random.nextInt(2);
+    for (int device = 0; device < arrived; device++) {
+      epoch.report(merge, device, 12_000, 32, 1);
+    }
+    for (int round = random.nextInt(2); round < 2; round++) {
+      merge.sortAhead();
+      epoch.check(merge, device -> device < timely);
+    }
+    for (int late = timely; late < SWITCHES; late++) {
+      if (late >= arrived) {
+        epoch.report(merge, late, random.nextInt(20_000), 32 + 3 * (random.nextInt(4) / 3), 1);
+      }
+      if (random.nextBoolean()) {
+        merge.sortAhead();
+      }
+      int last = late;
+      assertThat(epoch.checkNextRevision(merge, device -> device <= last).revision()).isPositive();
+    }
+  }
+
+  @Example
+  void aRevisionSendsOnlyTheLateSwitchsCounts() {
+    Epoch epoch = new Epoch(SOURCE, DISTINCT, 400, new Random(4));
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 3, 5);
+    for (int device = 1; device < SWITCHES; device++) {
+      epoch.report(merge, device, 12_000, 32, 1);
+    }
+    epoch.check(merge, device -> device > 0);
+    long first = requireNonNull(merge.sentBytes().get(MergeMessage.StepCase.COUNTS));
+
+    epoch.report(merge, 0, 1_000, 32, 1);
+    epoch.checkNextRevision(merge, _ -> true);
+
+    assertThat(merge.sentBytes().get(MergeMessage.StepCase.COUNTS)).isLessThan(first / 10);
+  }
+
   /** More keys tie than an answer may list. */
   @Example
   void answersDoNotDependOnHowSwitchesAreDividedOrOnTheSeed() {
@@ -410,9 +463,13 @@ class MergeTest {
     }
 
     Answer check(LocalMerge merge, IntPredicate contributes) {
+      merge.forgetAnswers();
+      return checkNextRevision(merge, contributes);
+    }
+
+    Answer checkNextRevision(LocalMerge merge, IntPredicate contributes) {
       BitSet devices = new BitSet();
       catalog.enrolled().stream().filter(contributes).forEach(devices::set);
-      merge.forgetAnswers();
 
       Answer found = merge.merge(DeviceSet.copyOf(devices)).get(0);
 
