@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The counts that this coordinator has sent as a scanner, and has received as a reducer, in merges
- * that lacked a switch. It is a cache: whatever is not here is counted or sent again.
+ * that lacked a switch, and its sketches of any merge. It is a cache: whatever is not here is counted or sent again.
  *
  * <p>Counts are kept in <em>batches</em>. A batch is what one scanner counted anew for one
  * partition in one merge, and its id never names anything else. Together they take about a twelfth
@@ -22,9 +22,18 @@ public final class KeptCounts {
   /** One partition of the scan that a query names. */
   public record Place(long query, long measurement, int partition) {}
 
+  private final Map<EpochRows, Map<Place, SentSketch>> sketches = new ConcurrentHashMap<>();
   private final Map<EpochRows, Map<Place, SentCounts>> sent = new ConcurrentHashMap<>();
   private final Map<EpochRows, Map<Place, Map<Long, List<ByteString>>>> received =
       new ConcurrentHashMap<>();
+
+  public @Nullable SentSketch sketch(EpochRows rows, Place place) {
+    return sketches.getOrDefault(rows, Map.of()).get(place);
+  }
+
+  public void keepSketch(EpochRows rows, Place place, SentSketch sketch) {
+    sketches.computeIfAbsent(rows, _ -> new ConcurrentHashMap<>()).put(place, sketch);
+  }
 
   public @Nullable SentCounts sent(EpochRows rows, Place place) {
     return sent.getOrDefault(rows, Map.of()).get(place);
@@ -45,7 +54,7 @@ public final class KeptCounts {
 
   /** Frees what no revision is likely to use. Only the thread that owns the rows may call it. */
   public void expire(long openEpoch) {
-    for (Map<EpochRows, ?> each : List.of(sent, received)) {
+    for (Map<EpochRows, ?> each : List.of(sketches, sent, received)) {
       each.keySet()
           .removeIf(rows -> rows.isReleased() || rows.frames().epoch() < openEpoch - KEPT_EPOCHS);
     }

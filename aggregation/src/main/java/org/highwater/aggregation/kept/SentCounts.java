@@ -20,8 +20,6 @@ import org.highwater.wire.message.Scan;
  *
  * @param scan the last that they were counted for
  * @param partBuckets others, of which the batches have only some rows
- * @param nextSort no earlier sort of the measurement has a row of a sender from {@code nextSender}
- *     on
  * @param batches by id
  */
 public record SentCounts(
@@ -29,8 +27,7 @@ public record SentCounts(
     Senders senders,
     BitSet buckets,
     BitSet partBuckets,
-    int nextSort,
-    int nextSender,
+    RowMark mark,
     Map<Long, List<ByteString>> batches) {
 
   /** Whether a merge can build on them. It must count all that they have, and nothing twice. */
@@ -40,11 +37,6 @@ public record SentCounts(
         && next.getLevel() >= scan.getLevel()
         && counted.containsAll(senders)
         && !candidates.intersects(partBuckets);
-  }
-
-  /** The first sort that can have a row of these senders. */
-  public int firstSortOf(Senders added) {
-    return added.countsAnyBelow(nextSender) ? 0 : nextSort;
   }
 
   /** The parts that bring the batches to a reducer: only their ids, where it holds them already. */

@@ -73,13 +73,13 @@ final class ReadySets {
     Scan local =
         guess.toBuilder().setCutoff((long) (MARGIN * share * (double) guess.getCutoff())).build();
     byte[] sketch =
-        RowScan.sketch(rows, Senders.EVERY, Long.MAX_VALUE, local, partition).toByteArray();
+        RowScan.sketch(rows, Senders.EVERY, Long.MAX_VALUE, local, partition, 0).toByteArray();
     long[] likely = Sketch.bitsOf(Sketch.candidates(List.of(sketch), guess.getBuckets()));
     taken = BitSet.valueOf(likely);
     var counter =
         new CandidateCounter(rows, guess.getLevel(), buckets, likely, Senders.EVERY, secretSeed);
     nextSort = rows.nextSort();
-    rows.readBuckets(buckets, taken, counter);
+    rows.readBuckets(buckets, 0, taken, counter);
     nextSender = epoch.senders();
     keys = counter.keys;
     sets =

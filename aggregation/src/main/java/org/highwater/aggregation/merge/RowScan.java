@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.kept.SentSketch;
 import org.highwater.aggregation.kept.SentCounts;
 import java.util.Arrays;
 import com.google.protobuf.ByteString;
@@ -92,12 +93,25 @@ final class RowScan {
 
   /** Adds at least each sum's amount, or 1 for each coupon below the cut, to its key's bucket. */
   ByteString sketch(Scan scan, int partition) {
-    return sketch(rows, senders, declared.mass(), scan, partition);
+    return sketch(rows, senders, declared.mass(), scan, partition, 0);
+  }
+
+  /** The same, from an earlier merge's sketch and only the rows that it lacks. */
+  ByteString sketchRest(Scan scan, int partition, SentSketch earlier) {
+    Senders added = senders.minus(earlier.senders());
+    if (!added.countsAny()) {
+      return earlier.buckets();
+    }
+    int generation = earlier.mark().firstGenerationOf(added);
+    return generation == 0
+        ? sketch(scan, partition)
+        : Sketch.sum(
+            earlier.buckets(), sketch(rows, added, declared.mass(), scan, partition, generation));
   }
 
   /** The same for any senders, who have declared at most this mass. */
   static ByteString sketch(
-      MeasurementRows rows, Senders senders, long mass, Scan scan, int partition) {
+      MeasurementRows rows, Senders senders, long mass, Scan scan, int partition, int firstGeneration) {
     Buckets buckets = new Buckets(partition, scan.getPartitions(), scan.getBuckets());
     Sketch sketch = new Sketch(scan.getBuckets(), scan.getCutoff());
     long cut = rows.cutAt(scan.getLevel());
@@ -105,6 +119,7 @@ final class RowScan {
     int one = sketch.fractionOf(1);
     rows.sketch(
         buckets,
+        firstGeneration,
         scan.getLevel(),
         mass,
         (bucket, total) -> sketch.add(bucket, sketch.fractionOf(total)),
@@ -165,7 +180,7 @@ final class RowScan {
     BitSet newBuckets = (BitSet) chosen.clone();
     newBuckets.andNot(earlier.buckets());
     Senders added = senders.minus(earlier.senders());
-    int firstSort = earlier.firstSortOf(added);
+    int generation = earlier.mark().firstGenerationOf(added);
     int count = piecesOf(rows, buckets, scan.getLevel());
     List<Supplier<List<ByteString>>> pieces = new ArrayList<>();
     for (int each = 0; each < count; each++) {
@@ -174,7 +189,7 @@ final class RowScan {
       pieces.add(
           () ->
               Stream.concat(
-                      countFrom(firstSort, scan, buckets, chosen, ofAdded).stream(),
+                      countFrom(generation, scan, buckets, chosen, ofAdded).stream(),
                       countFrom(0, scan, buckets, newBuckets, ofEarlier).stream())
                   .toList());
     }
@@ -182,14 +197,13 @@ final class RowScan {
   }
 
   private List<ByteString> countFrom(
-      int firstSort, Scan scan, Buckets buckets, BitSet chosen, Senders counted) {
+      int firstGeneration, Scan scan, Buckets buckets, BitSet chosen, Senders counted) {
     if (chosen.isEmpty() || !counted.countsAny()) {
       return List.of();
     }
     long[] bits = Arrays.copyOf(chosen.toLongArray(), scan.getBuckets() / Long.SIZE);
     var counter = new CandidateCounter(rows, scan.getLevel(), buckets, bits, counted, secretSeed);
-    BitSet none = new BitSet();
-    rows.readBuckets(buckets, sort -> sort < firstSort ? none : chosen, counter);
+    rows.readBuckets(buckets, firstGeneration, chosen, counter);
     return counter.write(CouponSets.ReportFilter.ALL);
   }
 

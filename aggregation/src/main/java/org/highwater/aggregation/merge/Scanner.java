@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.kept.RowMark;
+import org.highwater.aggregation.kept.SentSketch;
 import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.kept.SentCounts;
 import java.util.LinkedHashMap;
@@ -304,10 +306,25 @@ final class Scanner {
         Scan scan = atOwnLevelIfGuessed(request.getScans(index));
         parts.add(
             merge.partsOf(
-                index, () -> DividedTask.done(List.of(rowsOf(scan).sketch(scan, partition)))));
+                index, () -> DividedTask.done(List.of(sketch(scan, partition)))));
       }
     }
     return parts;
+  }
+
+  /** Sketches one partition, or only what is new in it if an earlier merge's sketch is kept. */
+  private ByteString sketch(Scan scan, int partition) {
+    RowScan rows = rowsOf(scan);
+    RowMark mark =
+        RowMark.set(merge.rows, requireNonNull(merge.queries.get(scan.getQuery())).measurement());
+    KeptCounts.Place place = merge.placeOf(scan, partition);
+    SentSketch earlier = merge.request.getRevision() ? kept.sketch(merge.rows, place) : null;
+    ByteString buckets =
+        earlier != null && earlier.suits(scan, rows.senders())
+            ? rows.sketchRest(scan, partition, earlier)
+            : rows.sketch(scan, partition);
+    kept.keepSketch(merge.rows, place, new SentSketch(scan, rows.senders(), mark, buckets));
+    return buckets;
   }
 
   /** The merge's level will be the highest of any participant, so this one's leaves out nothing. */
@@ -357,9 +374,7 @@ final class Scanner {
     if (chosen.isEmpty()) {
       return DividedTask.done(List.of());
     }
-    // In this order, so that each row of an earlier sort has a lower sender.
-    int nextSort = merge.rows.of(measurement).nextSort();
-    int nextSender = merge.rows.senders();
+    RowMark mark = RowMark.set(merge.rows, measurement);
     KeptCounts.Place place = merge.placeOf(scan, partition);
     SentCounts earlier = merge.request.getRevision() ? kept.sent(merge.rows, place) : null;
     Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
@@ -387,7 +402,7 @@ final class Scanner {
                 merge.rows,
                 place,
                 new SentCounts(
-                    scan, rows.senders(), chosen, partBuckets, nextSort, nextSender, batches));
+                    scan, rows.senders(), chosen, partBuckets, mark, batches));
           }
           return parts;
         });

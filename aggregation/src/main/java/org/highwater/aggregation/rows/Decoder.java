@@ -183,8 +183,11 @@ public final class Decoder {
     long current = Epochs.at(now);
     for (EpochReports held : store.epochs().subMap(current - 1, true, current, true).values()) {
       EpochRows rows = rowsOf(held, plan);
-      rows.queueOwnFrames(deferred.apply(held.epoch()));
-      if (!isTimeToSort(now - Epochs.closeMs(held.epoch()))) {
+      BitSet late = deferred.apply(held.epoch());
+      rows.queueOwnFrames(late);
+      // The revision for a deferred switch reads none of the other rows, so they need no sorting.
+      if (!isTimeToSort(now - Epochs.closeMs(held.epoch()))
+          || (held.epoch() < current && !late.isEmpty())) {
         rows.nextSortMs = now;
       } else if (now >= rows.nextSortMs
           && sortsRunning == 0

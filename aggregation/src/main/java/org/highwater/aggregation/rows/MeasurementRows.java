@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  * All that one coordinator has decoded of one measurement in one epoch. Safe for any thread.
  *
  * <p>Nobody knows in advance how large it will be. So its rows go to one {@link Partition} until
- * that is full, then to 8 new ones, and then to 64. None is ever moved to another partition.
+ * that is full, then to 8 new ones, and then to 64. None is ever moved to another partition. A
+ * merge also begins such a new <em>generation</em>, so that late rows can be read alone.
  */
 public final class MeasurementRows {
   private static final int FULL_PARTITION_WORDS = HashSort.MAX_WORDS / 2;
   private static final int GROWTH = 8;
+
+  /** Each generation takes pages of its own, so marks add no more than a few. */
+  private static final int MAX_GENERATIONS = 6;
 
   /** Totals are not used if switches that were left out have swollen them by more than this. */
   private static final double MAX_EXCESS = 1.5;
@@ -46,6 +50,7 @@ public final class MeasurementRows {
   /** The oldest first. Only the last takes rows. */
   private final List<List<Partition>> generations = new CopyOnWriteArrayList<>();
 
+  private boolean hasGenerationEnded;
   private long words;
   private long rows;
 
@@ -78,14 +83,26 @@ public final class MeasurementRows {
 
   private synchronized List<Partition> partitionsFor(RowFormat format, int length) {
     int present = generations.isEmpty() ? 0 : generations.getLast().size();
-    if (present < Partitioner.MAX_PARTITIONS && words >= (long) present * FULL_PARTITION_WORDS) {
-      int next = Math.max(1, present * GROWTH);
+    boolean grows =
+        present < Partitioner.MAX_PARTITIONS && words >= (long) present * FULL_PARTITION_WORDS;
+    if (grows || hasGenerationEnded) {
+      hasGenerationEnded = false;
+      int next = grows ? Math.max(1, present * GROWTH) : present;
       generations.add(
           IntStream.range(0, next).mapToObj(index -> new Partition(this, index, next)).toList());
     }
     words += length;
     rows += length / format.stride;
     return generations.getLast();
+  }
+
+  /** Returns the generation that the next rows will go to. */
+  public synchronized int endGeneration() {
+    if (generations.size() >= MAX_GENERATIONS) {
+      return generations.size() - 1;
+    }
+    hasGenerationEnded = true;
+    return generations.size();
   }
 
   public DeclaredErrors declared() {
@@ -129,8 +146,13 @@ public final class MeasurementRows {
 
   /** Those that share any key with this one of a merge. */
   List<Partition> partitionsOf(Buckets wanted) {
+    return partitionsOf(wanted, 0);
+  }
+
+  private List<Partition> partitionsOf(Buckets wanted, int firstGeneration) {
     List<Partition> found = new ArrayList<>();
-    for (List<Partition> generation : generations) {
+    for (int index = firstGeneration; index < generations.size(); index++) {
+      List<Partition> generation = generations.get(index);
       int first = wanted.partition() * generation.size() / wanted.partitions();
       found.addAll(
           generation.subList(first, first + Math.max(1, generation.size() / wanted.partitions())));
@@ -148,18 +170,24 @@ public final class MeasurementRows {
    * with its amount, or with 1 if its coupon may be below the level's cut.
    *
    * @param mass what the merge's contributors declared here for the whole measurement
+   * @param firstGeneration earlier ones are left out
    */
   public void sketch(
-      Buckets wanted, int level, long mass, BucketTotals.Sink totals, RowReader reader) {
+      Buckets wanted, int firstGeneration, int level, long mass, BucketTotals.Sink totals, RowReader reader) {
     double sortedMass = partitionsOf(Buckets.ALL).stream().mapToDouble(Partition::sortedMass).sum();
     boolean swollen = sortedMass > MAX_EXCESS * mass;
-    partitionsOf(wanted)
+    partitionsOf(wanted, firstGeneration)
         .forEach(each -> each.sketch(wanted, level, swollen ? null : totals, reader));
   }
 
-  /** Reads every row of the chosen buckets once, and some other rows of their partition. */
-  public void readBuckets(Buckets wanted, BitSet chosen, RowReader reader) {
-    readBuckets(wanted, _ -> chosen, reader);
+  /**
+   * Reads every row of the chosen buckets once, and some other rows of their partition.
+   *
+   * @param firstGeneration earlier ones are left out
+   */
+  public void readBuckets(Buckets wanted, int firstGeneration, BitSet chosen, RowReader reader) {
+    partitionsOf(wanted, firstGeneration)
+        .forEach(each -> each.readBuckets(wanted, _ -> chosen, reader));
   }
 
   /**

@@ -85,6 +85,16 @@ public final class Sketch {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
+  /** One sketch of what two of the same size and cutoff have. */
+  public static ByteString sum(ByteString first, ByteString second) {
+    byte[] sums = first.toByteArray();
+    byte[] more = second.toByteArray();
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] = (byte) Math.min(255, (sums[i] & 0xff) + (more[i] & 0xff));
+    }
+    return UnsafeByteOperations.unsafeWrap(sums);
+  }
+
   /** The buckets in which these sketches together reach the cutoff, as a bit set. */
   public static ByteString candidates(List<byte[]> sketches, int size) {
     return candidates(sketches, size, 255);

@@ -45,6 +45,8 @@ class SlowSwitchesTest {
       assertThat(revisions(epoch).getFirst().contributors())
           .isEqualTo(cluster.enrolled().minus(DeviceSet.parse("" + SMALL)));
       assertThat(revisions(epoch).getLast().contributors()).isEqualTo(cluster.enrolled());
+      assertThat(revisions(epoch).getLast().readMs().values())
+          .allMatch(readMs -> readMs < Epochs.closeMs(epoch) + LATE_MS + 1_000);
     }
     // The pauses are no faults to the checker, so only the rule for slow switches excuses one.
     assertThat(new Evidence(cluster, new Faults()).check(Invariant.all()).violations()).isEmpty();
