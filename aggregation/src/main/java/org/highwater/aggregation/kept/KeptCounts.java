@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The counts that this coordinator has sent as a scanner, and has received as a reducer, in merges
- * that lacked a switch, and its sketches of any merge. It is a cache: whatever is not here is counted or sent again.
+ * that lacked a switch, and its sketches of any merge. It is a cache: whatever is not here is
+ * counted or sent again.
  *
  * <p>Counts are kept in <em>batches</em>. A batch is what one scanner counted anew for one
  * partition in one merge, and its id never names anything else. Together they take about a twelfth

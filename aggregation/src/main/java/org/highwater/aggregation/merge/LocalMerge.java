@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.kept.EarlierLayout;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.highwater.aggregation.kept.EarlierLayout;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.EpochReports;

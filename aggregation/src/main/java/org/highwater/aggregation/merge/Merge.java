@@ -1,7 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.wire.message.Scan;
-import org.highwater.aggregation.kept.KeptCounts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +23,7 @@ import java.util.function.Supplier;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
@@ -47,6 +46,7 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
+import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -387,7 +387,9 @@ final class Merge {
   DividedTask<List<Part>> partsOf(int scan, Supplier<DividedTask<List<ByteString>>> work) {
     return builtPartsOf(
         scan,
-        () -> work.get().then(made -> made.stream().map(data -> Part.newBuilder().setData(data)).toList()));
+        () ->
+            work.get()
+                .then(made -> made.stream().map(data -> Part.newBuilder().setData(data)).toList()));
   }
 
   /** The same for work whose parts have more than data. */

@@ -1,7 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.core.time.Epochs;
-import org.highwater.aggregation.kept.KeptCounts;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -20,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.Exclusions;
+import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.aggregation.window.Windows;
@@ -27,6 +26,7 @@ import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;

@@ -1,18 +1,18 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.sketch.Shards;
-import org.highwater.aggregation.kept.KeptCounts;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.kept.KeptCounts;
+import org.highwater.aggregation.sketch.Shards;
 import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.window.PaneWriter;
 import org.highwater.aggregation.work.DividedTask;
@@ -121,7 +121,9 @@ final class Reducer {
     Map<Long, List<ByteString>> batches = kept.received(merge.rows, placeOf(scan));
     held.put(index, batches);
     return DividedTask.done(
-        Part.newBuilder().setData(Sketch.candidates(data, scan)).addAllHeldBatches(batches.keySet()));
+        Part.newBuilder()
+            .setData(Sketch.candidates(data, scan))
+            .addAllHeldBatches(batches.keySet()));
   }
 
   private DividedTask<Part.Builder> totalsOf(int index, List<Part> counts) {

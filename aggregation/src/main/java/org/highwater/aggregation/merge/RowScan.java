@@ -1,15 +1,15 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.kept.SentSketch;
-import org.highwater.aggregation.kept.SentCounts;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.aggregation.kept.SentCounts;
+import org.highwater.aggregation.kept.SentSketch;
 import org.highwater.aggregation.rows.Buckets;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.MeasurementRows;
@@ -111,7 +111,12 @@ final class RowScan {
 
   /** The same for any senders, who have declared at most this mass. */
   static ByteString sketch(
-      MeasurementRows rows, Senders senders, long mass, Scan scan, int partition, int firstGeneration) {
+      MeasurementRows rows,
+      Senders senders,
+      long mass,
+      Scan scan,
+      int partition,
+      int firstGeneration) {
     Buckets buckets = new Buckets(partition, scan.getPartitions(), scan.getBuckets());
     Sketch sketch = new Sketch(scan.getBuckets(), scan.getCutoff());
     long cut = rows.cutAt(scan.getLevel());

@@ -1,22 +1,22 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.kept.RowMark;
-import org.highwater.aggregation.kept.SentSketch;
-import org.highwater.aggregation.kept.KeptCounts;
-import org.highwater.aggregation.kept.SentCounts;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.highwater.aggregation.answer.Contributor;
+import org.highwater.aggregation.kept.KeptCounts;
+import org.highwater.aggregation.kept.RowMark;
+import org.highwater.aggregation.kept.SentCounts;
+import org.highwater.aggregation.kept.SentSketch;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.sketch.Shards;
 import org.highwater.aggregation.sketch.Sketch;
@@ -304,9 +304,7 @@ final class Scanner {
       int partition = Shards.partitionIn(request, request.getScans(index), shard);
       if (partition < request.getScans(index).getPartitions()) {
         Scan scan = atOwnLevelIfGuessed(request.getScans(index));
-        parts.add(
-            merge.partsOf(
-                index, () -> DividedTask.done(List.of(sketch(scan, partition)))));
+        parts.add(merge.partsOf(index, () -> DividedTask.done(List.of(sketch(scan, partition)))));
       }
     }
     return parts;
@@ -359,7 +357,8 @@ final class Scanner {
       parts.add(
           each.getFailed()
               ? DividedTask.done(List.of(each))
-              : merge.builtPartsOf(each.getScan(), () -> count(scan, partition, each, request.getLacksSwitches())));
+              : merge.builtPartsOf(
+                  each.getScan(), () -> count(scan, partition, each, request.getLacksSwitches())));
     }
     return parts;
   }
@@ -401,8 +400,7 @@ final class Scanner {
             kept.keepSent(
                 merge.rows,
                 place,
-                new SentCounts(
-                    scan, rows.senders(), chosen, partBuckets, mark, batches));
+                new SentCounts(scan, rows.senders(), chosen, partBuckets, mark, batches));
           }
           return parts;
         });

@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.kept.KeptCounts;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.store.Contribution;

@@ -1,6 +1,5 @@
 package org.highwater.aggregation.publish;
 
-import org.highwater.aggregation.kept.EarlierLayout;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.kept.EarlierLayout;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.OwedRevision.Reports;
 import org.highwater.aggregation.window.Windows;
@@ -494,7 +494,9 @@ public final class MergeScheduler {
   }
 
   private int revisionDelayMs(long epoch, Catalog catalog) {
-    return expected.leavesOutSlowSwitches(epoch, catalog) ? SLOW_REVISION_DELAY_MS : REVISION_DELAY_MS;
+    return expected.leavesOutSlowSwitches(epoch, catalog)
+        ? SLOW_REVISION_DELAY_MS
+        : REVISION_DELAY_MS;
   }
 
   /**

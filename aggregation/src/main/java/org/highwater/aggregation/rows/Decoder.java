@@ -1,15 +1,15 @@
 package org.highwater.aggregation.rows;
 
-import java.util.function.LongFunction;
-import java.util.BitSet;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.store.ChunkPool;

@@ -1,8 +1,8 @@
 package org.highwater.aggregation.rows;
 
-import java.util.BitSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;

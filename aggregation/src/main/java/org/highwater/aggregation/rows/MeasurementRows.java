@@ -173,7 +173,12 @@ public final class MeasurementRows {
    * @param firstGeneration earlier ones are left out
    */
   public void sketch(
-      Buckets wanted, int firstGeneration, int level, long mass, BucketTotals.Sink totals, RowReader reader) {
+      Buckets wanted,
+      int firstGeneration,
+      int level,
+      long mass,
+      BucketTotals.Sink totals,
+      RowReader reader) {
     double sortedMass = partitionsOf(Buckets.ALL).stream().mapToDouble(Partition::sortedMass).sum();
     boolean swollen = sortedMass > MAX_EXCESS * mass;
     partitionsOf(wanted, firstGeneration)
