@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import java.util.Arrays;
 import java.util.function.IntSupplier;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -178,6 +179,11 @@ final class ErrorBudget {
   /** What is left of the uplink that admission reserved for it. */
   long reservedBytesLeft(int slot) {
     return Math.max(0, slots[slot].reserved().uplinkBytes() - earlyBytes[slot]);
+  }
+
+  /** What all sums have reported before the close. */
+  long earlyBytes() {
+    return Arrays.stream(earlyBytes).asLongStream().sum();
   }
 
   void noteReportedEarly(int slot, int bytes) {

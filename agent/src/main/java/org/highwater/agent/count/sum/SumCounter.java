@@ -196,7 +196,7 @@ public final class SumCounter {
     if (evictor.counters() > enough) {
       network.transfer.noteShortOfCounters();
     }
-    overflow.relieve(target);
+    overflow.relieve(target, network.flood.isSuspected());
     fastEvictAt = (int) ((1 + FAST_GROWTH) * evictor.counters()) + FAST_GROWTH_COUNTERS;
     evictAtRoom =
         (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_PASS, room() - limit * MIN_GROWTH));

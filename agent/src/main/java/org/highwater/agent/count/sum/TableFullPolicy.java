@@ -77,14 +77,21 @@ final class TableFullPolicy {
 
   /**
    * @param target the most counters that may stay in use
+   * @param flooded if so, the sums report early only as much as they have reserved together, before
+   *     those on their way out of their envelopes give way. A flood's new keys could otherwise take
+   *     the whole epoch's uplink in its first milliseconds
    */
-  void relieve(int target) {
+  void relieve(int target, boolean flooded) {
     if (evictor.counters() <= target) {
       return;
     }
     int[] closing = reports.closingBytesBySlot();
     long kept = Arrays.stream(closing).asLongStream().sum() + reporter.pairBytesToCome();
-    reportEarly(target, reporter.promptRoom() - kept, reporter.idleRoom(), (slot, bytes) -> bytes);
+    reportEarly(
+        target,
+        Math.min(reporter.promptRoom() - kept, quotaLeft(flooded)),
+        reporter.idleRoom(),
+        (slot, bytes) -> bytes);
     long fair = (long) (LoadShedding.MIN_PART * target);
     degrade(target, each -> errorBudget.spareThoseInside(each) - fair);
     if (evictor.counters() > target
@@ -93,7 +100,7 @@ final class TableFullPolicy {
     }
     reportEarly(
         target,
-        reporter.ownRoom() - kept,
+        Math.min(reporter.ownRoom() - kept, quotaLeft(flooded)),
         Long.MAX_VALUE,
         (slot, bytes) -> Math.max(bytesAsIpv4(slot), bytes - closing[slot]));
     long last = (long) (LoadShedding.LAST_PART * target);
@@ -104,6 +111,15 @@ final class TableFullPolicy {
         Long.MAX_VALUE,
         (slot, bytes) -> Math.max(1, bytes - closing[slot]));
     degrade(target, each -> Long.MAX_VALUE);
+  }
+
+  private long quotaLeft(boolean flooded) {
+    if (!flooded) {
+      return Long.MAX_VALUE;
+    }
+    long reserved = Arrays.stream(slots).mapToLong(sum -> sum.reserved().uplinkBytes()).sum();
+    long least = (long) (LoadShedding.MIN_PART * Budgets.REPORT_BYTES_PER_EPOCH);
+    return Math.max(least, reserved) - errorBudget.earlyBytes();
   }
 
   private long bytesAsIpv4(int slot) {
