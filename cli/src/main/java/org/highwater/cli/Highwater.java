@@ -27,6 +27,8 @@ import org.highwater.cli.node.CoordinatorCommand;
 import org.highwater.cli.node.SourceCommand;
 import org.highwater.cli.node.SwitchCommand;
 import org.highwater.cli.query.QueryCommand;
+import org.highwater.cli.series.PercentileCommand;
+import org.highwater.cli.series.SeriesCommand;
 import org.highwater.wire.build.Build;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -46,6 +48,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       OverviewCommand.class,
       QueryCommand.class,
+      SeriesCommand.class,
+      PercentileCommand.class,
       AlertCommand.class,
       IncidentCommand.class,
       ListsCommand.class,

@@ -3,6 +3,7 @@ package org.highwater.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +14,11 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.history.Percentile;
+import org.highwater.core.history.Point;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.json.SeriesJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class HighwaterClient implements AutoCloseable {
   /** A batch's timeouts are longer by this for each query: what a cold coordinator may need. */
   private static final long MS_PER_QUERY = 20;
+
+  /** A series' timeouts are longer by this, since the longest ranges take seconds to read. */
+  private static final long SERIES_MS = 10_000;
 
   private final ClientSettings settings;
   private final @Nullable SSLContext tls;
@@ -171,6 +178,38 @@ public final class HighwaterClient implements AutoCloseable {
     return reply.status() == 404
         ? Optional.empty()
         : Optional.of(AnswerJson.parse(reply.orThrow().body()));
+  }
+
+  /** A kept query's points, oldest first. Past its days, the problem has status 410. */
+  public List<Point> series(String id, SeriesRange range) {
+    return SeriesJson.parsePoints(seriesJson(id, range));
+  }
+
+  /** The same as the API gives it. */
+  public JsonNode seriesJson(String id, SeriesRange range) {
+    return readSeries(queryPath(id) + "/series" + range.parameters());
+  }
+
+  /**
+   * For each key, that percentile of its sums in those steps.
+   *
+   * @param percent above 0, and at most 100
+   */
+  public Percentile percentile(String id, SeriesRange range, double percent) {
+    return SeriesJson.parsePercentile(percentileJson(id, range, BigDecimal.valueOf(percent)));
+  }
+
+  /** The same as the API gives it. */
+  public JsonNode percentileJson(String id, SeriesRange range, BigDecimal percent) {
+    return readSeries(
+        queryPath(id) + "/percentile" + range.parameters() + "&p=" + percent.toPlainString());
+  }
+
+  private JsonNode readSeries(String path) {
+    return failover
+        .send(Request.get(path), settings.totalTimeout().toMillis(), SERIES_MS)
+        .orThrow()
+        .json();
   }
 
   /**

@@ -1,9 +1,11 @@
 package org.highwater.consensus;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.TimeMemory;
@@ -19,6 +21,14 @@ public interface ReplicatedLog {
 
   /** Completes when this node has applied everything that was committed before the call. */
   CompletableFuture<Void> catchUp(Duration timeout);
+
+  /** Completes with what another member's {@link #answerWith} makes of the request. */
+  default CompletableFuture<byte[]> ask(String member, byte[] request, Duration timeout) {
+    return CompletableFuture.failedFuture(new IOException("no connection to " + member));
+  }
+
+  /** Sets what answers the other members' {@link #ask}. It may block. */
+  default void answerWith(UnaryOperator<byte[]> answerer) {}
 
   /** Whether this node has recovered and caught up since it started. */
   boolean recovered();

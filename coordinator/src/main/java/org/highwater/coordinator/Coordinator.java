@@ -38,6 +38,7 @@ import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.endpoint.Health;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.history.HistoryKeeper;
 import org.highwater.coordinator.incident.IncidentRecorder;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.coordinator.maintenance.RevokedClaims;
@@ -164,14 +165,20 @@ public final class Coordinator implements AutoCloseable {
             ? new Retention(
                 retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
             : Retention.onDisk(retentionMs, disk.getTotalSpace(), store::sizeOnDisk);
-    AdmissionSettings settings = config.admission().withDisk(retention.room());
-    Admission admission =
+    BooleanSupplier isPublishing = () -> AnswersFirst.isPublishing(state, reports.fleet());
+    HistoryKeeper history =
         owned(
-            Admission.start(
-                settings,
-                fleet,
-                state::catalog,
-                () -> AnswersFirst.isPublishing(state, reports.fleet())));
+            HistoryKeeper.start(
+                config.name(),
+                config.historyDir(),
+                config.historyBytes(),
+                state,
+                log,
+                isPublishing,
+                metrics));
+    AdmissionSettings settings =
+        config.admission().withDisk(retention.room().withHistory(history::budgetBytes));
+    Admission admission = owned(Admission.start(settings, fleet, state::catalog, isPublishing));
     PeriodicCommands periodicCommands = new PeriodicCommands(config, state, log, retention, fleet);
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
@@ -186,6 +193,7 @@ public final class Coordinator implements AutoCloseable {
             fleet,
             reports.switchCertificates(),
             admission,
+            history,
             metrics);
     owned(ApiServer.start(backend));
     BooleanSupplier mayAlert =

@@ -49,6 +49,9 @@ final class Printer {
     if (query.hasLimit()) {
       text.append(" LIMIT ").append(query.limit());
     }
+    if (query.isKept()) {
+      text.append(" KEEP ").append(query.keepDays()).append('d');
+    }
     if (query.early()) {
       text.append(" EARLY");
     }

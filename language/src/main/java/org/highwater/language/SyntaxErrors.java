@@ -86,7 +86,8 @@ final class SyntaxErrors extends BaseErrorListener {
           case "ORDER" -> "Leave it out: an answer lists the largest keys first.";
           case "LIMIT" -> "Put it after WITHIN, as in WITHIN 10% LIMIT 20.";
           case "WITHIN" ->
-              "Put LIMIT, DELTA, EARLY and NAMED after WITHIN, and WITHIN after the threshold.";
+              "Put LIMIT, KEEP, DELTA, EARLY and NAMED after WITHIN, and WITHIN after the threshold.";
+          case "KEEP" -> "Put it after WITHIN, as in WITHIN 10% KEEP 40d.";
           case "TOP" -> "Write LIMIT, as in SELECT dst_ip BY SUM(bytes) LIMIT 20.";
           case "OVER" -> "Put it after the threshold, as in > 1 Gbps OVER 1m WITHIN 10%.";
           case "*" ->

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -21,6 +23,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.language.grammar.QueryLanguageParser;
 import org.highwater.language.grammar.QueryLanguageParser.AggregateContext;
 import org.highwater.language.grammar.QueryLanguageParser.AmountContext;
+import org.highwater.language.grammar.QueryLanguageParser.DurationContext;
 import org.highwater.language.grammar.QueryLanguageParser.OptionContext;
 import org.highwater.language.grammar.QueryLanguageParser.QueryContext;
 import org.highwater.language.grammar.QueryLanguageParser.RankingContext;
@@ -31,6 +34,7 @@ import org.highwater.language.grammar.QueryLanguageParser.WordsContext;
  * come to accept different queries. It remembers which word gave each field, to point back at it.
  */
 final class Translation {
+  private static final Pattern DAYS = Pattern.compile("(?i)([0-9]{1,9})(d|days?)");
   private static final String COLUMN_HINT =
       "Write SELECT dst_ip HAVING SUM(bytes) > dst_ip@customers.limit ELSE 10 Gbps.";
 
@@ -90,7 +94,10 @@ final class Translation {
   }
 
   private void addOption(OptionContext option) {
-    String field = option.NAMED() != null ? "name" : Spelling.lower(option.start);
+    String field =
+        option.NAMED() != null
+            ? "name"
+            : option.KEEP() != null ? "keep_days" : Spelling.lower(option.start);
     if (json.has(field)) {
       throw new QueryTextException(
           field, option.start, Spelling.quote(option.start) + " is given twice", "Leave one out.");
@@ -101,6 +108,8 @@ final class Translation {
       double limit =
           amount(option.amount(), field, "Write LIMIT 20, with one threshold for all keys.");
       json.set(field, limit == (int) limit ? json.numberNode((int) limit) : json.numberNode(limit));
+    } else if (option.KEEP() != null) {
+      addDays(option.duration());
     } else if (option.EARLY() != null) {
       json.put(field, true);
       origins.put(
@@ -111,6 +120,20 @@ final class Translation {
       json.put(field, Spelling.unquote(option.stop));
       origins.put(field, new Origin(option.stop, "Choose a short, plain name."));
     }
+  }
+
+  private void addDays(DurationContext duration) {
+    String hint = "Write whole days after a sum without OVER, as in KEEP 40d.";
+    Matcher days = DAYS.matcher(duration.getText());
+    if (!days.matches()) {
+      throw new QueryTextException(
+          "keep_days",
+          duration.start,
+          Spelling.quote(duration.start) + " is not a number of days",
+          hint);
+    }
+    json.put("keep_days", Integer.parseInt(days.group(1)));
+    origins.put("keep_days", new Origin(duration.start, hint));
   }
 
   private void addColumn(AmountContext column) {

@@ -32,7 +32,7 @@ public final class SwitchLoads {
   double mergeReports;
   public double answerKeys;
   public double windowBytes;
-  double historyBytes;
+  public double historyBytes;
   double planEntries;
 
   /** Of one query's load: the most that a flood of its own traffic takes at any switch. */

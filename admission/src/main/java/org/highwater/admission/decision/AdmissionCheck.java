@@ -25,6 +25,7 @@ import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.early.EarlySettings;
+import org.highwater.core.history.HistoryCost;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
@@ -535,6 +536,14 @@ final class AdmissionCheck {
           alone.windowBytes,
           mostWindowBytes,
           "Its window needs %,.0f bytes of each coordinator's memory, and one of that length may have %,.0f.");
+    }
+    double mostHistoryBytes = HistoryCost.bytes(query, HistoryCost.MAX_KEYS);
+    if (alone.historyBytes > usable * mostHistoryBytes) {
+      return Shortage.of(
+          Budget.HISTORY,
+          alone.historyBytes,
+          mostHistoryBytes,
+          "Its series needs %,.0f bytes of each coordinator's disk, and one of that length may have %,.0f.");
     }
     boolean floodMustFit = !FilteredTraffic.isShareOfOtherTraffic(query);
     if (floodMustFit && alone.floodCounters > usable * limits.of(Budget.COUNTERS)) {

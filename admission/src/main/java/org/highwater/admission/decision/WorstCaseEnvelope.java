@@ -13,6 +13,7 @@ import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.WindowMemory;
+import org.highwater.core.history.HistoryCost;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
@@ -66,7 +67,12 @@ final class WorstCaseEnvelope {
       double paneBytes = part * limits.of(Budget.WINDOW_MEMORY) / WindowMemory.panes(query);
       PaneCost cost = model.paneCost(query, counted);
       listed = Math.min(listed, counted.total());
-      double historyBytes = Math.max(cost.mostHistory(0), part * limits.of(Budget.HISTORY));
+      double historyBytes =
+          Math.max(
+              cost.mostHistory(0),
+              Math.min(
+                  part * limits.of(Budget.HISTORY),
+                  HistoryCost.bytes(query, HistoryCost.MAX_KEYS / 2.0)));
       while (listed > 0
           && (cost.most(listed) > paneBytes || cost.mostHistory(listed) > historyBytes)) {
         listed = Math.floor(listed / 1.25);

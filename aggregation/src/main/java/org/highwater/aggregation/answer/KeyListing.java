@@ -64,7 +64,7 @@ public final class KeyListing {
   private final KeyTexts texts;
   private final int missing;
 
-  private KeyListing(Question question, Bound bound, KeyTexts texts, int missing) {
+  KeyListing(Question question, Bound bound, KeyTexts texts, int missing) {
     this.missing = missing;
     this.question = question;
     this.bound = bound;
@@ -148,7 +148,10 @@ public final class KeyListing {
 
   /** A full list of the largest keys. Its bound is about their order, and not about the floor. */
   private Finding byRank(KeyTable.Top top, List<ListedKey> keys) {
-    return finding(keys, epsilonOfRanks(keys, upperBelow(top), margin.widen(threshold)), top, null);
+    double epsilon = epsilonOfRanks(keys, upperBelow(top), margin.widen(threshold));
+    // A series is promised its accuracy wherever its answers are ok, and that goes by the floor.
+    return finding(
+        keys, query.isKept() ? Math.max(epsilon, question.epsilon()) : epsilon, top, null);
   }
 
   static double epsilonOfRanks(List<ListedKey> keys, double unlistedUpper, ThresholdRange floor) {
@@ -266,9 +269,9 @@ public final class KeyListing {
   }
 
   /** Adjusts the interval of all keys with this observation by what is known of this one. */
-  private ListedKey listed(List<Object> shown, KeyTable.Observed observed, ListedKey interval) {
+  ListedKey listed(List<Object> shown, KeyTable.Observed observed, ListedKey interval) {
     double lower = interval.lower();
-    if (bound instanceof SampledSumBound sampled) {
+    if (question.bound() instanceof SampledSumBound sampled) {
       double byStratum = sampled.lowerByStratum(observed.value(), observed.sampled());
       lower = Math.max(lower, Math.min(interval.upper(), byStratum));
     }
@@ -288,7 +291,12 @@ public final class KeyListing {
   }
 
   private ListedKey interval(long observed) {
-    double upper = Math.min(question.most(), bound.upper(observed));
+    return interval(observed, observed);
+  }
+
+  /** For a key that was observed at anything from one amount to another. */
+  ListedKey interval(long observed, long mostObserved) {
+    double upper = Math.min(question.most(), bound.upper(mostObserved));
     double lower = Math.min(upper, bound.lower(observed));
     if (upper >= ListingCutoff.EXACT_BELOW) {
       upper *= 1 + ListingCutoff.ROUNDING;

@@ -12,7 +12,7 @@ import java.util.stream.LongStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
-import org.highwater.core.answer.KeyText;
+import org.highwater.core.answer.StoredKey;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.PaneFloor;
 import org.highwater.core.bound.SampledVolume.Stratum;
@@ -114,7 +114,7 @@ public final class PaneWriter {
   }
 
   private void add(List<Object> reported, PaneKey.Builder key) {
-    texts.of(reported).ifPresent(shown -> keys.add(key.setText(KeyText.write(shown)).build()));
+    texts.of(reported).ifPresent(shown -> keys.add(key.setText(StoredKey.write(shown)).build()));
     addedBytes += WindowMemory.ofPane(1, key.getCouponStepsCount(), 0);
     // A flood can bring millions of keys, and most of the later ones are then passed over.
     if (addedBytes > 2.0 * partitionBytes) {
@@ -141,11 +141,14 @@ public final class PaneWriter {
     }
   }
 
-  private static PaneKey both(PaneKey one, PaneKey other) {
+  /** One key in two panes, or in two steps of a series. */
+  static PaneKey both(PaneKey one, PaneKey other) {
     PaneKey.Builder key =
         one.toBuilder()
             .setAmount(
                 one.getAmount() + Math.min(other.getAmount(), KeyTable.MAX_SUM - one.getAmount()))
+            .setExcess(
+                one.getExcess() + Math.min(other.getExcess(), KeyTable.MAX_SUM - one.getExcess()))
             .setLevel(Math.max(one.getLevel(), other.getLevel()))
             .clearCouponSteps();
     other

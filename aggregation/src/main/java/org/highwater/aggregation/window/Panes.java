@@ -196,6 +196,7 @@ public final class Panes {
         .setLevel(counts.getLevel())
         .setMemoryBytes(writer.memoryBytes())
         .setTrimmed(pane.getTrimmed() || other.getTrimmed() || counts.getFloor() > 0);
+    pane.setFloorOfPresent(pane.getFloor());
   }
 
   private static String union(String some, String others) {

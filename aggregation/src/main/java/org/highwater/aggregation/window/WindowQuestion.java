@@ -20,7 +20,7 @@ import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.window.RunningTotals.Total;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.answer.KeyText;
+import org.highwater.core.answer.StoredKey;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;
@@ -165,7 +165,7 @@ final class WindowQuestion implements KeyListing.Observations {
             .map(
                 key ->
                     new KeyTable.Observed(
-                        KeyText.read(key.total().text), key.observed(), key.total()::sampled))
+                        StoredKey.read(key.total().text), key.observed(), key.total()::sampled))
             .toList());
   }
 
@@ -187,6 +187,9 @@ final class WindowQuestion implements KeyListing.Observations {
             trafficIn(each.getKey()),
             planned.envelope().total());
       }
+    }
+    if (!planned.query().hasWindow()) {
+      return reason;
     }
     long busiest = Collections.max(panes.keySet(), Comparator.comparingLong(this::trafficIn));
     return String.format(

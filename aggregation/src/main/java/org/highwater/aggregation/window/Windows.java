@@ -14,6 +14,7 @@ import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.AnswerBuilder.Question;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
@@ -203,6 +204,9 @@ public final class Windows {
             paneBytes,
             new PaneWriter(query, Scan.newBuilder().setCutoff(1).build(), answers));
       }
+      DeviceSet missing =
+          answers.catalog().enrolled().minus(DeviceSet.parse(pane.getContributors()));
+      pane.setMissingSwitches(missing.size());
       return Optional.of(of(query).answer(ofEpoch, pane, unsaved, answers, allowedKeys));
     } catch (RuntimeException e) {
       LOG.error("The window of query {} could not be read", query.number(), e);

@@ -36,13 +36,14 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       BackupCommand.Save.class,
       BackupCommand.Unlock.class,
-      BackupCommand.Restore.class
+      BackupCommand.Restore.class,
+      BackupCommand.RestoreHistory.class
     })
 public final class BackupCommand {
   @Command(
       name = "save",
       description =
-          "Write queries, tokens, switches and alert rules to a file. Answers are left out.")
+          "Write queries, tokens, switches and alert rules to a file, and series to FILE.history. Answers are left out.")
   static final class Save extends RemoteCommand {
     @Parameters(paramLabel = "FILE", description = "Only its owner will be able to read it.")
     Path file;
@@ -52,9 +53,26 @@ public final class BackupCommand {
       Reply backup = client.send(Request.get("/v1/backup")).orThrow();
       DurableFiles.writePrivate(file, backup.body());
       long queries = backup.json().path("queries").asLong();
+      HistoryFile history = HistoryFile.beside(file);
+      HistoryFile.Saved saved = history.save(client);
+      if (saved.lacking() > 0) {
+        throw new CommandException(
+            ExitCodes.UNAVAILABLE,
+            "%s is saved, but lacks %s that no coordinator in reach had"
+                .formatted(history.path(), Figures.count(saved.lacking(), "step", "steps")));
+      }
       output.done(
-          "Saved " + Figures.count(queries, "query", "queries") + " to " + file + ".",
-          object().put("file", file.toString()).put("queries", queries),
+          "Saved "
+              + Figures.count(queries, "query", "queries")
+              + " to "
+              + file
+              + (saved.series() == 0
+                  ? "."
+                  : ", and " + saved.series() + " series to " + history.path() + "."),
+          object()
+              .put("file", file.toString())
+              .put("queries", queries)
+              .put("series", saved.series()),
           Column.text("FILE", "file"),
           Column.number("QUERIES", "queries"));
       return 0;
@@ -87,6 +105,11 @@ public final class BackupCommand {
           reply,
           Column.number("QUERIES", "queries"),
           Column.number("FIRST EPOCH", "first_epoch"));
+      HistoryFile history = HistoryFile.beside(file);
+      if (Files.exists(history.path())) {
+        output.note("Restoring its series. If this stops, run 'backup restore-history'.");
+        output.note("Restored " + history.restore(client) + " series.");
+      }
       return 0;
     }
 
@@ -98,6 +121,24 @@ public final class BackupCommand {
       } catch (BackupFile.UnreadableException e) {
         throw new CommandException(ExitCodes.MALFORMED, String.valueOf(e.getMessage()));
       }
+    }
+  }
+
+  @Command(
+      name = "restore-history",
+      description = "Load a backup's series, after an offline restore or to replace lost steps.")
+  static final class RestoreHistory extends RemoteCommand {
+    @Parameters(paramLabel = "FILE", description = "The backup that FILE.history belongs to.")
+    Path file;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) throws IOException {
+      long series = HistoryFile.beside(file).restore(client);
+      output.done(
+          "Restored " + series + " series.",
+          object().put("series", series),
+          Column.number("SERIES", "series"));
+      return 0;
     }
   }
 

@@ -2,6 +2,7 @@ package org.highwater.cli.print;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Function;
+import org.highwater.core.json.SeriesTable;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
@@ -71,10 +72,7 @@ public record Column(
     if (value.isFloatingPointNumber()) {
       return value.decimalValue().stripTrailingZeros().toPlainString();
     }
-    // A spreadsheet would run another operator's query name as a formula.
-    return value.isTextual() && value.asText().matches("(?s)'*[=+@-].*")
-        ? "'" + value.asText()
-        : value.asText();
+    return value.isTextual() ? SeriesTable.asText(value.asText()) : value.asText();
   }
 
   private static boolean isBlank(JsonNode value) {

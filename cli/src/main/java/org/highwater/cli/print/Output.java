@@ -110,6 +110,12 @@ public final class Output {
     }
   }
 
+  /** Prints these cells as they are. */
+  public void csv(List<List<Object>> rows) {
+    rows.forEach(row -> out.println(CSVFormat.RFC4180.format(row.toArray())));
+    out.flush();
+  }
+
   private void csv(Iterable<? extends JsonNode> rows, List<Column> columns) {
     if (!hasCsvHeader) {
       out.println(CSVFormat.RFC4180.format(columns.stream().map(Column::csvName).toArray()));

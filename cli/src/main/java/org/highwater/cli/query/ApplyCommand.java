@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
     description = {
       "Make your standing queries match files kept in version control.",
       "Queries are matched by name. A changed one is edited, and keeps its id, history and alerts."
-          + " One with another key, measure, window or EARLY is added before the old one is cancelled."
+          + " One with another key, measure, window, KEEP or EARLY is added before the old one is cancelled."
           + " No epoch goes unanswered, and a refusal changes nothing."
     })
 final class ApplyCommand extends RemoteCommand {

@@ -123,7 +123,7 @@ final class EditCommand extends RemoteCommand {
   private static ObjectNode patchTo(QueryRequest wanted, Query present) {
     if (!present.canBeEditedTo(wanted.draft())) {
       throw QuerySources.malformed(
-          "a query's key, measure, window and EARLY cannot be edited; use 'query add' for a new one");
+          "a query's key, measure, window, KEEP and EARLY cannot be edited; use 'query add' for a new one");
     }
     ObjectNode patch = QueryJson.patchTo(wanted);
     return wanted.name().isEmpty() ? patch.without("name") : patch;

@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.consensus.ReplicatedState;
@@ -83,6 +84,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private static final int AFTER_FAILURE_MS = 500;
   private static final int MIN_REPORT_GAP_MS = 2_000;
 
+  private volatile UnaryOperator<byte[]> answerer = _ -> new byte[0];
   private final NodeContext context;
   private final RaftSupervisor supervisor;
   private final SwitchWitnesses switches;
@@ -256,6 +258,20 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<byte[]> ask(String member, byte[] request, Duration timeout) {
+    RaftNode node = supervisor.node();
+    return node == null
+        ? CompletableFuture.failedFuture(new IOException("not taking part"))
+        : node.call(member, MessageKind.ASK, request)
+            .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void answerWith(UnaryOperator<byte[]> other) {
+    answerer = other;
+  }
+
+  @Override
   public Revocations revocations() {
     return context.revoked().all();
   }
@@ -423,9 +439,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       return CompletableFuture.supplyAsync(() -> answerPoll(peer.name(), body), callbacks);
     }
     RaftNode node = supervisor.node();
-    return node != null && supervisor.mayTalkTo(peer.name())
-        ? node.call(node.server().name(), kind, body)
-        : CompletableFuture.failedFuture(new IOException("not taking part"));
+    if (node == null || !supervisor.mayTalkTo(peer.name())) {
+      return CompletableFuture.failedFuture(new IOException("not taking part"));
+    }
+    return kind == MessageKind.ASK
+        ? CompletableFuture.supplyAsync(() -> answerer.apply(body), callbacks)
+        : node.call(node.server().name(), kind, body);
   }
 
   private byte[] answerPoll(String peer, byte[] request) {

@@ -18,7 +18,9 @@ public enum MessageKind {
   SNAPSHOT(ChannelKind.BULK),
   PROPOSE(ChannelKind.BULK),
   /** Travels as a proposal does, and writes nothing. */
-  PROBE(ChannelKind.BULK);
+  PROBE(ChannelKind.BULK),
+  /** A request of the application's own, which the log only carries. */
+  ASK(ChannelKind.BULK);
 
   final ChannelKind channel;
 

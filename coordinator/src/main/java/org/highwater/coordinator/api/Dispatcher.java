@@ -32,6 +32,7 @@ import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.api.endpoint.PrefixLists;
 import org.highwater.coordinator.api.query.BatchBody;
+import org.highwater.coordinator.api.series.HistoryBackups;
 import org.highwater.coordinator.api.signon.SignOn;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
@@ -187,6 +188,9 @@ final class Dispatcher {
     }
     if (endpoint.path().equals(Endpoints.BATCH)) {
       return BatchBody.MAX_BYTES;
+    }
+    if (endpoint.path().equals(Endpoints.RESTORE_HISTORY)) {
+      return HistoryBackups.MAX_BYTES;
     }
     return endpoint.path().equals(Endpoints.RESTORE)
         ? Backups.MAX_BYTES

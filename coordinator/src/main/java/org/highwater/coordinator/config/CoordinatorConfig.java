@@ -37,6 +37,7 @@ import org.highwater.wire.tls.Serials;
  * @param adminTokenSha256 in hex: the token installed when the cluster is formed; may be null on a
  *     coordinator that only joins
  * @param retentionMegabytes 0 for no limit
+ * @param historyMegabytes what admission may promise to series; 0 for a fifth of the disk
  */
 public record CoordinatorConfig(
     String name,
@@ -51,6 +52,7 @@ public record CoordinatorConfig(
     ApiConfig api,
     int retentionSeconds,
     int retentionMegabytes,
+    int historyMegabytes,
     AdmissionSettings admission) {
 
   /** Answers must outlive the minute in which they can still be revised. */
@@ -74,6 +76,7 @@ public record CoordinatorConfig(
                 "api",
                 "retention_seconds",
                 "retention_megabytes",
+                "history_megabytes",
                 "network",
                 "admission");
     String name = name(root.get("name"));
@@ -107,6 +110,7 @@ public record CoordinatorConfig(
         ApiConfig.read(root.get("api")),
         root.get("retention_seconds").integer(3600, MIN_RETENTION_SECONDS),
         root.get("retention_megabytes").integer(0, 0),
+        root.get("history_megabytes").integer(0, 0),
         admission(root.get("admission"), timeBudget(root.get("network"))));
   }
 
@@ -144,6 +148,17 @@ public record CoordinatorConfig(
 
   public Path storeDir() {
     return dataDir.resolve("store");
+  }
+
+  public Path historyDir() {
+    return dataDir.resolve("history");
+  }
+
+  /** The budget for history. Answers may take half of a disk, and panes a quarter. */
+  public long historyBytes() {
+    return historyMegabytes > 0
+        ? (long) historyMegabytes << 20
+        : dataDir.toFile().getTotalSpace() / 5;
   }
 
   public Path reportsDir() {

@@ -245,6 +245,96 @@ paths:
                         revision: {type: integer}
                         covered_epochs: {type: integer, description: How many epochs the figures are for.}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}/series:
+    get:
+      operationId: readSeries
+      summary: A kept query's sums for the steps that begin in a range
+      description: >-
+        A point appears once its epochs can get no more revisions, and then never changes. A range that begins more than
+        keep_days ago is a 410. One that is too much for one request is a 400 that says what to do. A coordinator that
+        lacks a point which exists says 503. The series outlasts a cancel.
+      x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/FromMs"}
+        - {$ref: "#/components/parameters/ToMs"}
+        - {$ref: "#/components/parameters/StepSeconds"}
+        - {name: top, in: query, description: Keeps so many of the largest keys., schema: {type: integer, minimum: 1}}
+        - {name: key, in: query, description: "Keeps one key, as its fields' text joined by commas.", schema: {type: string}}
+        - {name: format, in: query, description: "CSV has a row for each key, with its rates in bits or packets a second.", schema: {enum: [json, csv], default: json}}
+      responses:
+        "200":
+          description: Oldest first. A step in which the query has no epoch has no point.
+          content:
+            text/csv: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [measure, points]
+                properties:
+                  measure: {enum: [bytes, packets]}
+                  omitted_upper: {type: array, items: {type: number}, description: "For each point, the most that a key can have which this reply does not show there, whether unlisted or left out by top or key."}
+                  points:
+                    type: array
+                    items:
+                      type: object
+                      required: [start_ms, epochs, gaps, delta, unlisted_upper, keys]
+                      properties:
+                        start_ms: {type: integer}
+                        epochs: {type: integer, description: How many of the query's epochs it covers.}
+                        gaps: {type: integer, description: "How many (switch, epoch) pairs their last revisions name as missing."}
+                        delta: {type: number, description: The chance that anything in this point is wrong.}
+                        unlisted_upper: {type: number, description: "No key is above this that the whole point, before top and key, does not list."}
+                        keys:
+                          type: array
+                          description: By falling estimate.
+                          items:
+                            type: object
+                            required: [key, estimate, lower, upper]
+                            properties:
+                              key: {type: array, items: {type: [string, integer]}}
+                              estimate: {type: number}
+                              lower: {type: number}
+                              upper: {type: number}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}/percentile:
+    get:
+      operationId: readPercentile
+      summary: For each key of a series, the ceil(p / 100 × points)th smallest of its sums
+      x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {$ref: "#/components/parameters/FromMs"}
+        - {$ref: "#/components/parameters/ToMs"}
+        - {$ref: "#/components/parameters/StepSeconds"}
+        - {name: top, in: query, description: Keeps so many of the largest keys., schema: {type: integer, minimum: 1}}
+        - {name: key, in: query, description: "Keeps one key, as its fields' text joined by commas.", schema: {type: string}}
+        - {name: format, in: query, description: "CSV has a row for each key, with its rates in bits or packets a second.", schema: {enum: [json, csv], default: json}}
+        - {name: p, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 100, default: 95}}
+      responses:
+        "200":
+          description: Every key that some point lists, by falling upper end.
+          content:
+            text/csv: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [measure, points, gaps, delta, keys]
+                properties:
+                  measure: {enum: [bytes, packets]}
+                  points: {type: integer}
+                  gaps: {type: integer}
+                  delta: {type: number, description: The points' deltas added up.}
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, lower, upper]
+                      properties:
+                        key: {type: array, items: {type: [string, integer]}}
+                        lower: {type: number}
+                        upper: {type: number}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/answers/stream:
     get:
       operationId: followAnswers
@@ -890,6 +980,32 @@ paths:
                   provisional: {type: boolean, description: "Only one clock has been heard. Until a switch or a second voter confirms it, nothing is published, changes to queries and lists get 503, and first epochs may still move."}
                   revoked_token: {type: string, description: "The caller's own token, if the backup revoked it."}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backup/history:
+    get:
+      operationId: takeHistoryPage
+      summary: One page of all series, for a backup
+      x-role: administrator
+      parameters:
+        - {name: after, in: query, description: "The next of the page before. Without it, the first page, which says which steps exist.", schema: {type: string}}
+      responses:
+        "200":
+          description: The page.
+          content: {application/json: {schema: {$ref: "#/components/schemas/HistoryPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restore/history:
+    post:
+      operationId: restoreHistoryPage
+      summary: Load one page of a backup's series, after the backup itself
+      description: Send the first page first. Any page may be sent again. A series that is not from this cluster's backup is a 409.
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/HistoryPage"}}}
+      responses:
+        "200":
+          description: How many series and steps were taken.
+          content: {application/json: {schema: {type: object, required: [series, steps], properties: {series: {type: integer}, steps: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
     get:
@@ -1012,6 +1128,13 @@ components:
       description: Start with 0. A 412 means that nothing was saved, and gives the number with which to ask again.
       schema: {type: integer, minimum: 0}
     Id: {name: id, in: path, required: true, schema: {type: string}}
+    FromMs: {name: from_ms, in: query, required: true, description: Steps that begin at this Unix time or later., schema: {type: integer, minimum: 0}}
+    ToMs: {name: to_ms, in: query, required: true, description: Steps that begin before this Unix time., schema: {type: integer, minimum: 0}}
+    StepSeconds:
+      name: step_seconds
+      in: query
+      description: A multiple of 60 for the last two days, of 300 for 40 days, and of 3600 before that. Steps begin at its multiples in Unix time.
+      schema: {type: integer, minimum: 60, multipleOf: 60, default: 300}
     Top:
       name: top
       in: query
@@ -1348,6 +1471,7 @@ components:
         window_seconds: {type: integer, minimum: 5, maximum: 300, multipleOf: 5, default: 5, description: "The window slides: each epoch has an answer."}
         limit: {type: integer, minimum: 1, maximum: 1000, description: Keeps the keys with the largest estimates. Not with by_label.}
         early: {type: boolean, default: false, description: Asks for early notices. Only for a sum with an absolute threshold.}
+        keep_days: {type: integer, minimum: 1, maximum: 400, description: "Keeps its series for so long, after a cancel too. Only for a sum without a window."}
     Numbers:
       type: array
       description: Numbers, or inclusive [low, high] ranges.
@@ -1647,6 +1771,10 @@ components:
         epoch: {type: integer}
         disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers], description: What most voters' disks have room for.}
         oldest_epoch: {type: integer}
+        history:
+          type: object
+          description: This coordinator has every step of every series when both counts of files are 0.
+          properties: {bytes: {type: integer}, unchecked_files: {type: integer}, lacking_files: {type: integer}}
         first_revisable_epoch: {type: integer, description: Earlier epochs get no more revisions.}
         newest_published_epoch: {type: [integer, "null"]}
         unpublished_epochs: {type: integer, description: Closed epochs since the oldest that lacks an answer.}
@@ -1745,6 +1873,16 @@ components:
         action: {type: string}
         subject: {type: string}
         outcome: {type: string}
+    HistoryPage:
+      type: object
+      required: [sha256, data]
+      properties:
+        series: {type: integer}
+        steps: {type: integer}
+        lacking: {type: integer, description: "Steps that belong on this page, and that the coordinator does not have."}
+        next: {type: [string, "null"], description: Null on the last page.}
+        sha256: {type: string}
+        data: {type: string}
     Backup:
       type: object
       required: [sha256, data]
@@ -1771,6 +1909,7 @@ components:
         mistake: {type: string}
         suggestion: {type: string}
         oldest_epoch: {type: integer, description: In a 410.}
+        oldest_ms: {type: integer, description: In a 410 for a series.}
         id: {type: string, description: "In a 422 for a prefix list: a query that it would break."}
         cluster: {type: string, description: "In a 421: this coordinator's."}
         last_change: {type: integer, description: "In a 412: the Highwater-Last-Change with which to ask again."}

@@ -30,6 +30,7 @@ import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.ApiConfig;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.history.HistoryKeeper;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -131,6 +132,7 @@ final class Node implements AutoCloseable {
             api,
             60,
             0,
+            0,
             admissionSettings);
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
@@ -154,6 +156,14 @@ final class Node implements AutoCloseable {
             fleet,
             new PeerCertificates(),
             admission,
+            HistoryKeeper.start(
+                name,
+                directory.resolve(name + "-history"),
+                1L << 40,
+                state,
+                log,
+                () -> false,
+                metrics),
             metrics);
     server = ApiServer.start(backend);
   }
@@ -251,6 +261,7 @@ final class Node implements AutoCloseable {
   public void close() throws IOException {
     server.close();
     backend.admission().close();
+    backend.history().close();
     timer.shutdownNow();
     store.close();
   }

@@ -19,6 +19,37 @@ public interface Bound {
   double most();
 
   /**
+   * A bound that holds on the same event as this one, so at no cost in delta, and is as tight or
+   * tighter for keys of about this size.
+   */
+  default Bound tunedTo(double value) {
+    return this;
+  }
+
+  /** Two bounds that hold on one event. */
+  record Both(Bound one, Bound other) implements Bound {
+    @Override
+    public double lower(long observed) {
+      return Math.max(one.lower(observed), other.lower(observed));
+    }
+
+    @Override
+    public double upper(long observed) {
+      return Math.min(one.upper(observed), other.upper(observed));
+    }
+
+    @Override
+    public double estimate(long observed) {
+      return one.estimate(observed);
+    }
+
+    @Override
+    public double most() {
+      return one.most();
+    }
+  }
+
+  /**
    * The bound of a distinct count whose pairs were hashed in several ways. A pair then counts from
    * once to so many times.
    */

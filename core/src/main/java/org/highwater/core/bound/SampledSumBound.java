@@ -1,5 +1,8 @@
 package org.highwater.core.bound;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.highwater.core.query.Query;
@@ -43,7 +46,37 @@ public final class SampledSumBound implements Bound {
    * @param unseen the most that it can truly hold of a key
    * @param lost the most that lost samples of the rest would have added to a key's observation
    */
-  private record Choice(SumBound rest, double excess, double unseen, double lost) {}
+  private record Choice(Bound rest, double excess, double unseen, double lost) implements Bound {
+    @Override
+    public double lower(long observed) {
+      long ofRest = observed - (long) Math.ceil(excess);
+      return ofRest <= 0 ? 0 : rest.lower(ofRest);
+    }
+
+    @Override
+    public double upper(long observed) {
+      double withLost = observed + Math.ceil(lost);
+      // The cast saturates, and no key's true value is that large.
+      return rest.upper((long) withLost) + Math.ceil(unseen);
+    }
+
+    @Override
+    public double estimate(long observed) {
+      return rest.estimate(observed);
+    }
+
+    @Override
+    public double most() {
+      return rest.most();
+    }
+
+    @Override
+    public Choice tunedTo(double value) {
+      return new Choice(rest.tunedTo(value), excess, unseen, lost);
+    }
+  }
+
+  private final List<Choice> choices = new ArrayList<>();
 
   private final ThresholdRange range;
   private final Supplier<StratifiedLowerBound> stratifier;
@@ -118,6 +151,7 @@ public final class SampledSumBound implements Bound {
                 aside.sampledMass() + (standard ? matched.jumboMass() : 0),
                 aside.atMost(logOdds) + (standard ? matched.jumbosAtMost(logOdds) : 0),
                 kept == 0 ? 0 : matched.lost(standard));
+        choices.add(choice);
         double achieved = epsilonAt(cutoff());
         choice = best == null || achieved < tightest ? choice : best;
         tightest = Math.min(tightest, achieved);
@@ -155,20 +189,28 @@ public final class SampledSumBound implements Bound {
   }
 
   @Override
+  public Bound tunedTo(double value) {
+    long observed = (long) value;
+    Choice narrowest =
+        choices.stream()
+            .map(each -> each.tunedTo(value))
+            .min(Comparator.comparingDouble(each -> each.upper(observed) - each.lower(observed)))
+            .orElseThrow();
+    return new Both(this, narrowest);
+  }
+
+  @Override
   public double lower(long observed) {
-    long rest = observed - (long) Math.ceil(choice.excess());
-    return rest <= 0 ? 0 : choice.rest().lower(rest);
+    return choice.lower(observed);
   }
 
   @Override
   public double upper(long observed) {
-    double withLost = observed + Math.ceil(choice.lost());
-    // The cast saturates, and no key's true value is that large.
-    return choice.rest().upper((long) withLost) + Math.ceil(choice.unseen());
+    return choice.upper(observed);
   }
 
   @Override
   public double estimate(long observed) {
-    return choice.rest().estimate(observed);
+    return choice.estimate(observed);
   }
 }

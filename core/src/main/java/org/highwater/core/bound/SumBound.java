@@ -33,6 +33,9 @@ public final class SumBound implements Bound {
   /** The grid reaches 2⁴⁰ times to either side of the central tilt, as in the proof. */
   static final int GRID_STEPS = 40;
 
+  private final double centralTilt;
+  private final SumNoise noise;
+  private final double logDelta;
   private final double mass;
   private final double slack;
   private final boolean random;
@@ -60,6 +63,9 @@ public final class SumBound implements Bound {
 
   private SumBound(
       double centralTilt, SumNoise noise, double mass, double threshold, double logDelta) {
+    this.centralTilt = centralTilt;
+    this.noise = noise;
+    this.logDelta = logDelta;
     this.mass = mass;
     slack = noise.slack();
     random = noise.isRandom();
@@ -134,6 +140,12 @@ public final class SumBound implements Bound {
   /** The error apart from {@code βv}, for every key whose true value is at least the one given. */
   private double margin(double atLeast) {
     return Math.max(0, logUnion - Math.log(Math.max(1, atLeast))) / tilt + offset;
+  }
+
+  /** The union covers the whole grid, so any of its tilts may be picked for each key. */
+  @Override
+  public Bound tunedTo(double value) {
+    return new Both(this, new SumBound(centralTilt, noise, mass, value, logDelta));
   }
 
   @Override

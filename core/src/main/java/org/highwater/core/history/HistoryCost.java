@@ -8,6 +8,9 @@ public final class HistoryCost {
   /** A step always has room for so many keys, so that a short burst shows in a quiet series. */
   public static final int FEWEST_KEYS = 100;
 
+  /** A step never has more, so that it fits an entry of the log. */
+  public static final int MAX_KEYS = 50_000;
+
   private static final int STEP_BYTES = 80;
 
   /** A key's lower end, width and estimate. */

@@ -43,6 +43,10 @@ public enum Resolution {
     return this == MINUTE ? Optional.empty() : Optional.of(values()[ordinal() - 1]);
   }
 
+  public Optional<Resolution> coarser() {
+    return this == HOUR ? Optional.empty() : Optional.of(values()[ordinal() + 1]);
+  }
+
   /** The coarsest whose steps add up to a step of so many minutes. */
   public static Resolution dividing(long stepMinutes) {
     return stepMinutes % HOUR.minutes == 0

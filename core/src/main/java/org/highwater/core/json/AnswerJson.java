@@ -211,7 +211,7 @@ public final class AnswerJson {
     json.writeEndArray();
   }
 
-  private static void writeKey(JsonGenerator json, ListedKey key) throws IOException {
+  static void writeKey(JsonGenerator json, ListedKey key) throws IOException {
     json.writeStartObject();
     writeKeyParts(json, key.key());
     writeNumber(json, "estimate", key.estimate());
@@ -233,8 +233,7 @@ public final class AnswerJson {
     json.writeEndObject();
   }
 
-  private static void writeNumber(JsonGenerator json, String field, double value)
-      throws IOException {
+  static void writeNumber(JsonGenerator json, String field, double value) throws IOException {
     if (Double.isNaN(value)) {
       throw new IllegalArgumentException(field + " is not a number");
     }

@@ -61,7 +61,8 @@ public final class QueryJson {
           "epsilon",
           "delta",
           "limit",
-          "early");
+          "early",
+          "keep_days");
 
   /** The fields that an edit may replace. The others say what a query's history is a history of. */
   public static final List<String> EDITABLE =
@@ -163,7 +164,7 @@ public final class QueryJson {
             windowEpochs(json.get("window_seconds")),
             limit(json.get("limit"), threshold),
             early(json.get("early"), measure, threshold),
-            0);
+            keepDays(json, measure));
     return new QueryRequest(draft, leavesThreshold, leavesEpsilon);
   }
 
@@ -190,6 +191,23 @@ public final class QueryJson {
           "cannot go with threshold.by_label, since keys with different thresholds have no common floor");
     }
     return limit;
+  }
+
+  private static int keepDays(JsonNode query, Measure measure) {
+    if (Checks.isAbsent(query.get("keep_days"))) {
+      return 0;
+    }
+    int days = (int) Checks.whole(query.get("keep_days"), "keep_days", 1, Query.MAX_KEEP_DAYS);
+    if (measure.isDistinct()) {
+      throw new InvalidQueryException(
+          "keep_days",
+          "goes only with a sum of bytes or packets, since distinct counts do not add up");
+    }
+    if (windowEpochs(query.get("window_seconds")) > 1) {
+      throw new InvalidQueryException(
+          "keep_days", "cannot go with window_seconds, since a series has steps of its own");
+    }
+    return days;
   }
 
   private static boolean early(JsonNode node, Measure measure, Threshold threshold) {
@@ -410,6 +428,9 @@ public final class QueryJson {
     }
     if (query.early()) {
       json.put("early", true);
+    }
+    if (query.isKept()) {
+      json.put("keep_days", query.keepDays());
     }
     return json;
   }

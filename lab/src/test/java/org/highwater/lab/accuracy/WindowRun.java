@@ -56,14 +56,19 @@ final class WindowRun {
   private InputQuality quality = InputQuality.EXACT;
   private long epoch = FIRST;
   private long reservedByOthers;
+  private boolean rowsAreSamples;
   private LocalMerge merge;
 
   /**
    * @param envelope of the whole network, and of each switch
    */
   WindowRun(String text, double envelope, long seed) {
+    this(text, new Envelope(envelope, envelope), seed);
+  }
+
+  WindowRun(String text, Envelope envelope, long seed) {
     random = new SplittableRandom(seed);
-    this.envelope = new Envelope(envelope, envelope);
+    this.envelope = envelope;
     secrets = HashSecrets.of(random.nextLong());
     for (int id = 0; id < SWITCHES; id++) {
       int device = id;
@@ -117,6 +122,16 @@ final class WindowRun {
   void sampleOneIn(int rate) {
     quality =
         new InputQuality(true, new InputSampling(rate, InputSampling.STANDARD_PACKET_BYTES, 0, 0));
+  }
+
+  /** From now on the rows are what switches see: samples of one packet in so many, scaled up. */
+  void seeOnlySamplesOfOneIn(int rate) {
+    sampleOneIn(rate);
+    rowsAreSamples = true;
+  }
+
+  PlannedQuery version(int number) {
+    return versions.get(number - 1);
   }
 
   /** Another query reserves all of the memory for windows but this much a pane. */
@@ -176,7 +191,7 @@ final class WindowRun {
   }
 
   private List<Row> seen(List<Row> rows) {
-    int rate = quality.sampling().rate();
+    int rate = rowsAreSamples ? 1 : quality.sampling().rate();
     return rows.stream()
         .filter(_ -> random.nextInt(rate) == 0)
         .map(

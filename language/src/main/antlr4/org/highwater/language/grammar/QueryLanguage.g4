@@ -23,7 +23,7 @@ ranking : BY measure ;
 
 duration : WORD WORD? ;
 
-option : DELTA amount | LIMIT amount | EARLY | NAMED STRING ;
+option : DELTA amount | LIMIT amount | KEEP duration | EARLY | NAMED STRING ;
 
 words : WORD (',' WORD)* ;
 
@@ -69,6 +69,7 @@ NAMED : 'named' ;
 ELSE : 'else' ;
 OVER : 'over' ;
 LIMIT : 'limit' ;
+KEEP : 'keep' ;
 EARLY : 'early' ;
 
 RATE_UNIT : [kmgt]? ('bps' | 'bit/s' | 'pps' | 'pkt/s') ;

@@ -335,6 +335,7 @@ public final class AnswerState {
             && !queries.isPending(query.number())
             && isCurrent(batch, head, query.at(head.getEpoch()), queries.plan(), fleet)
             && revisions.isNext(query.planned(), head, contributors)
+            && !(query.planned().query().hasPanes() && head.getPane().isEmpty())
             && coversItsWindow(query.planned(), head)) {
           if (!head.getPane().isEmpty()) {
             panes.save(head);
@@ -349,7 +350,9 @@ public final class AnswerState {
           answerWriter.accept(key, json);
           changes.put(Table.POSITIONS, Keys.of(position), key);
           events.add(new StreamEvent(position, head.getQuery(), head.getEpoch(), json));
-        } else if (!head.getPane().isEmpty()) {
+        } else if (query != null
+            && query.planned().query().hasWindow()
+            && !head.getPane().isEmpty()) {
           refusedWindows.add(head.getQuery());
         }
       }
@@ -377,8 +380,7 @@ public final class AnswerState {
   /** A window must count what its earlier epochs' answers do, so it may not come before them. */
   private boolean coversItsWindow(PlannedQuery query, AnswerHead head) {
     return !query.query().hasWindow()
-        || (!head.getPane().isEmpty()
-            && head.getEpoch() <= revisions.firstUnpublishedEpoch(query)
+        || (head.getEpoch() <= revisions.firstUnpublishedEpoch(query)
             && head.getEpoch() - head.getEarlierRevisionsCount() >= query.firstEpoch()
             && panes.countsAllItMust(head, epoch -> revisions.latest(query.number(), epoch)));
   }
@@ -392,7 +394,7 @@ public final class AnswerState {
   }
 
   /** Closes epochs to revisions, but never one that still lacks an answer. */
-  void finalizeEpochs(Plan plan, long nowMs, Tick tick) {
+  void finalizeEpochs(Plan plan, long nowMs, Tick tick, long firstUnrolledEpoch) {
     long limit = Math.min(firstUnfinished(tick, nowMs), revisions.firstUnpublishedEpoch(plan));
     long finalized = revisions.finalizedBelowEpoch();
     if (finalized != 0) {
@@ -403,7 +405,7 @@ public final class AnswerState {
     }
     revisions.finalizeBelow(limit);
     if (revisions.finalizedBelowEpoch() > finalized) {
-      panes.keepForWindowsFrom(revisions.finalizedBelowEpoch());
+      panes.keepFrom(revisions.finalizedBelowEpoch(), firstUnrolledEpoch);
     }
   }
 

@@ -25,6 +25,8 @@ import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.revocation.Revocation;
+import org.highwater.state.history.HistoryState;
+import org.highwater.state.history.UnwrittenSteps;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Caller;
@@ -74,6 +76,7 @@ public final class ClusterState implements ReplicatedState {
           Command.KindCase.REMOVE_LIST);
 
   private final Tables store;
+  private final UnwrittenSteps unwrittenSteps = new UnwrittenSteps();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
   private final Counter kept;
@@ -243,6 +246,15 @@ public final class ClusterState implements ReplicatedState {
     return parts.incidents;
   }
 
+  public HistoryState history() {
+    return parts.history;
+  }
+
+  /** These are this node's own. They decide no command. */
+  public UnwrittenSteps unwrittenSteps() {
+    return unwrittenSteps;
+  }
+
   public Outcomes outcomes() {
     return parts.outcomes;
   }
@@ -370,6 +382,16 @@ public final class ClusterState implements ReplicatedState {
       case FORM -> {}
       case PUBLISH -> publish(command.getPublish(), command.getTimestampMs());
       case ALERTS_DELIVERED -> parts.alerts.delivered(command.getAlertsDelivered());
+      case ROLL_UP ->
+          parts.history.rollUp(
+              command.getRollUp(),
+              parts.queries::find,
+              parts.answers.finalizedBelowEpoch(),
+              unwrittenSteps::add);
+      case RESTORE_STEPS ->
+          command.getRestoreSteps().getStepsList().stream()
+              .filter(parts.history::has)
+              .forEach(unwrittenSteps::add);
       case RECORD_INCIDENTS -> {
         boolean taken = parts.incidents.record(command.getRecordIncidents());
         return Outcome.newBuilder()
@@ -477,6 +499,7 @@ public final class ClusterState implements ReplicatedState {
     Files.createDirectories(directory.toAbsolutePath().getParent());
     store.checkpointTo(directory);
     DurableFiles.write(directory.resolve(SNAPSHOT_FILE), parts.save().toByteArray());
+    unwrittenSteps.saveTo(directory);
     sample.stop(saving);
   }
 
@@ -491,6 +514,7 @@ public final class ClusterState implements ReplicatedState {
     requireSpoken(snapshot.getCluster().getWireVersion());
     parts.answers.markReplaced();
     store.loadCheckpoint(directory);
+    unwrittenSteps.loadFrom(directory);
     parts = new StateParts(snapshot, store);
     refreshCatalog();
     listeners.forEach(Runnable::run);

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.budget.CapacityClaim;
@@ -695,18 +696,23 @@ public final class QueryState {
     }
   }
 
-  /** Forgets the cancelled queries and former versions that have no answer left. */
-  void forget(long oldestEpoch, long cancelledBeforeMs) {
+  /**
+   * Forgets the cancelled queries and former versions that have no answer left.
+   *
+   * @param neededFrom gives the first epoch whose version a query's series still needs
+   */
+  void forget(long oldestEpoch, long cancelledBeforeMs, ToLongFunction<PlannedQuery> neededFrom) {
     refused.values().removeIf(receipt -> receipt.getSubmittedAtMs() < cancelledBeforeMs);
     for (StoredQuery query : List.copyOf(byNumber.values())) {
       long lastEpoch = query.planned().lastEpoch();
-      if ((lastEpoch < Math.min(oldestEpoch, validFromEpoch)
-              && query.cancelledAtMs() < cancelledBeforeMs)
+      long firstNeeded =
+          Math.min(Math.min(oldestEpoch, validFromEpoch), neededFrom.applyAsLong(query.planned()));
+      if ((lastEpoch < firstNeeded && query.cancelledAtMs() < cancelledBeforeMs)
           || (query.isFollowUp() && lastEpoch < validFromEpoch - FOLLOW_UP_EPOCHS)) {
         totals.replace(byNumber.remove(query.number()), null);
         byRetryKey.remove(RetryKey.of(query.first().receipt()));
       } else if (query.versions().size() > 2) {
-        put(query.forgetting(Math.min(oldestEpoch, validFromEpoch), cancelledBeforeMs));
+        put(query.forgetting(firstNeeded, cancelledBeforeMs));
       }
     }
     if (plan.superseded().queries().stream()

@@ -430,6 +430,12 @@ final class RequestApplier {
         parts.cluster.revoke(List.of(command.getRevokeCertificate()));
         parts.cluster.revokeSigned(command.getSignedRevocationsList());
       }
+      case RESTORE_SERIES ->
+          parts.history.restore(
+              command.getRestoreSeries().getSeriesList(),
+              parts.queries::find,
+              parts.queries.lastNumber(),
+              parts.answers.finalizedBelowEpoch());
       case RESTORE_PART -> {
         parts.queries.requireUnused();
         parts.restoreParts.add(command.getRestorePart());
@@ -622,6 +628,7 @@ final class RequestApplier {
       case REMOVE_MEMBER -> command.getRemoveMember();
       case REVOKE_CERTIFICATE -> command.getRevokeCertificate();
       case RESTORE -> "the backup of " + command.getRestore().getTakenAtMs();
+      case RESTORE_SERIES -> command.getRestoreSeries().getSeriesCount() + " series";
       case RESTORE_PART -> "part " + (command.getRestorePart().getIndex() + 1);
       case ADD_ALERT_RULE ->
           outcome.hasAlertRule() ? AlertState.idOf(outcome.getAlertRule().getNumber()) : "";

@@ -5,6 +5,7 @@ import java.util.function.LongUnaryOperator;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.history.HistoryState;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
@@ -36,6 +37,7 @@ final class StateParts {
   final AuditLog audit;
   final AlertState alerts;
   final IncidentArchive incidents;
+  final HistoryState history;
   final Outcomes outcomes;
   final ChangeStamps stamps;
   final RestoreParts restoreParts;
@@ -57,6 +59,7 @@ final class StateParts {
     audit = new AuditLog(store, saved.getAuditSequence(), saved.getAuditGapsMap());
     alerts = new AlertState(saved.getAlerts());
     incidents = new IncidentArchive(saved.getIncidents());
+    history = new HistoryState(store, saved.getSeriesList());
     outcomes = new Outcomes(saved);
     stamps = new ChangeStamps(saved.getStamps());
     restoreParts = new RestoreParts(saved.getRestorePartsList());
@@ -121,7 +124,8 @@ final class StateParts {
       return;
     }
     noteInstalled(tick.getNewSwitches());
-    answers.finalizeEpochs(queries.plan(), nowMs, tick);
+    answers.finalizeEpochs(queries.plan(), nowMs, tick, history.firstUnrolledEpoch(queries.all()));
+    history.expire(queries.all(), answers.finalizedBelowEpoch());
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {
       // Nothing is finalized before the first query, but former lists must still go.
@@ -129,7 +133,7 @@ final class StateParts {
     }
     answers.expire(nowMs - tick.getRetentionMs(), tick.getMostEpochsDropped());
     long keyRetentionMs = Math.max(tick.getRetentionMs(), tick.getKeyRetentionMs());
-    queries.forget(answers.oldestEpoch(), nowMs - keyRetentionMs);
+    queries.forget(answers.oldestEpoch(), nowMs - keyRetentionMs, history::firstEpochOfOpenHour);
     incidents.expire(nowMs);
     outcomes.tick(nowMs, keyRetentionMs);
     tokens.forgetSignOns(nowMs);
@@ -173,6 +177,7 @@ final class StateParts {
 
   /** Nothing that a cluster gave out before this time is given out again with a new meaning. */
   void closeLostEpochs(long nowMs) {
+    history.closeRuns();
     long firstEpoch = leaveLostHistory(nowMs);
     boolean isIdle = queries.plan().queries().isEmpty();
     if (isIdle && answers.revisions.finalizedBelowEpoch() == 0) {
@@ -256,6 +261,7 @@ final class StateParts {
         .addAllRestoreParts(restoreParts.save())
         .setAlerts(alerts.save())
         .setIncidents(incidents.save(Long.MAX_VALUE))
+        .addAllSeries(history.save())
         .putAllAuditGaps(audit.gaps())
         .setAuditSequence(audit.lastSequence())
         .build();

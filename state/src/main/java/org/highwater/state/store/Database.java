@@ -113,7 +113,7 @@ final class Database implements AutoCloseable {
     return switch (table) {
       case ANSWERS -> 16 * MB;
       case PANES -> 8 * MB;
-      case POSITIONS, AUDIT -> 2 * MB;
+      case POSITIONS, AUDIT, POOLED_STEPS -> 2 * MB;
     };
   }
 

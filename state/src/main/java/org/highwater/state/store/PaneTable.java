@@ -3,6 +3,7 @@ package org.highwater.state.store;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.SavedPane;
 import org.highwater.core.catalog.AnswerLog.Published;
@@ -11,8 +12,8 @@ import org.highwater.state.message.AnswerHead;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The panes of sliding windows. Each is saved with the answer whose last epoch it holds, so what an
- * answer has counted is as safe as the answer. A row is that answer's head.
+ * The panes of sliding windows and series. Each is saved with the answer whose last epoch it holds,
+ * so what an answer has counted is as safe as the answer. A row is that answer's head.
  */
 public final class PaneTable {
   /**
@@ -41,6 +42,15 @@ public final class PaneTable {
   public byte @Nullable [] read(long query, long epoch, int revision) {
     AnswerHead head = head(query, epoch, revision);
     return head == null ? null : Zstd.decompress(head.getPane().toByteArray());
+  }
+
+  /** The pane of an epoch's newest revision. Reads the disk. */
+  public Optional<byte[]> readLast(long query, long epoch) {
+    int revisions = 0;
+    while (head(query, epoch, revisions) != null) {
+      revisions++;
+    }
+    return Optional.ofNullable(revisions == 0 ? null : read(query, epoch, revisions - 1));
   }
 
   private @Nullable AnswerHead head(long query, long epoch, int revision) {
@@ -75,8 +85,9 @@ public final class PaneTable {
     return true;
   }
 
-  /** Drops the panes that no window from this epoch on covers. */
-  public void keepForWindowsFrom(long epoch) {
-    store.write(new Changes().dropBelow(Table.PANES, Math.max(0, epoch - Query.MAX_WINDOW_EPOCHS)));
+  /** Drops the panes that no window from this epoch on covers, and that no series needs. */
+  public void keepFrom(long epoch, long firstUnrolledEpoch) {
+    long first = Math.min(firstUnrolledEpoch, epoch - Query.MAX_WINDOW_EPOCHS);
+    store.write(new Changes().dropBelow(Table.PANES, Math.max(0, first)));
   }
 }

@@ -11,6 +11,8 @@ public enum Table {
   POSITIONS,
   /** (sequence) to an entry of the audit log. */
   AUDIT,
-  /** (epoch, query, revision) to the pane of a window, for as long as any window covers it. */
-  PANES
+  /** (epoch, query, revision) to a pane, until no window covers it and its minute is rolled up. */
+  PANES,
+  /** (minute, query, resolution) to the panes of a series' step, added up, until its hour ends. */
+  POOLED_STEPS
 }

@@ -26,6 +26,7 @@ import org.highwater.state.message.Delivered;
 import org.highwater.state.message.DeviceName;
 import org.highwater.state.message.EndFollowUps;
 import org.highwater.state.message.Form;
+import org.highwater.state.message.HistoryPage;
 import org.highwater.state.message.Incident;
 import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.MemberSite;
@@ -34,13 +35,17 @@ import org.highwater.state.message.Publish;
 import org.highwater.state.message.RecordIncidents;
 import org.highwater.state.message.RestorePart;
 import org.highwater.state.message.Role;
+import org.highwater.state.message.RollUp;
+import org.highwater.state.message.RolledMinute;
 import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RosterEntry;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.SavedMember;
+import org.highwater.state.message.SavedSeries;
 import org.highwater.state.message.SentAlert;
+import org.highwater.state.message.StoredStep;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.SubmitBatch;
 import org.highwater.state.message.Tick;
@@ -122,6 +127,15 @@ final class RandomCommands {
               ? tick()
               : command.setLeaderEdit(
                   AdmissionCodec.edit(query, command.setSubmit(submit())).getEdit());
+      case ROLL_UP ->
+          command.setRollUp(
+              RollUp.newBuilder().addMinutes(RolledMinute.newBuilder().setQuery(number)));
+      case RESTORE_SERIES ->
+          command.setRestoreSeries(
+              HistoryPage.newBuilder().addSeries(SavedSeries.newBuilder().setQuery(number)));
+      case RESTORE_STEPS ->
+          command.setRestoreSteps(
+              HistoryPage.newBuilder().addSteps(StoredStep.getDefaultInstance()));
       case CANCEL -> command.setCancel(number);
       case RAISE_ENVELOPES -> replica.raising(number, new Envelope(random.nextInt(1 << 22), 2e5));
       case ISSUE_TOKEN -> command.setIssueToken(token().setExpiresByDefault(true));

@@ -11,6 +11,7 @@ import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.history.HistoryKeeper;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.list.ListLimits;
@@ -37,6 +38,7 @@ public record Backend(
     Fleet fleet,
     PeerCertificates switchCertificates,
     Admission admission,
+    HistoryKeeper history,
     PrometheusMeterRegistry metrics) {
 
   private static final String LAST_CHANGE = "Highwater-Last-Change";

@@ -25,6 +25,8 @@ public enum Work {
   /** Writing out the entries of a prefix list. */
   LISTING,
 
+  /** Reading a series from the disk, which may take a second. */
+  SERIES,
   /** Writing out the answers for Prometheus. */
   SCRAPING
 }

@@ -21,6 +21,8 @@ import org.highwater.coordinator.api.query.Edits;
 import org.highwater.coordinator.api.query.Overview;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.Submissions;
+import org.highwater.coordinator.api.series.HistoryBackups;
+import org.highwater.coordinator.api.series.SeriesReads;
 import org.highwater.coordinator.api.signon.SignOn;
 import org.highwater.coordinator.api.stream.Streams;
 
@@ -29,6 +31,7 @@ public final class Endpoints {
   public static final String STATUS = "/v1/status";
   public static final String READY = "/readyz";
   public static final String RESTORE = "/v1/restore";
+  public static final String RESTORE_HISTORY = "/v1/restore/history";
   public static final String BATCH = "/v1/queries/batch";
   public static final String LIST = "/v1/lists/{name}";
 
@@ -52,6 +55,8 @@ public final class Endpoints {
     Certificates certificates = new Certificates(backend);
     SignOn signOn = new SignOn(backend);
     Backups backups = new Backups(backend);
+    SeriesReads series = new SeriesReads(backend);
+    HistoryBackups historyBackups = new HistoryBackups(backend);
     Alerts alerts = new Alerts(backend);
     AlertDestinations destinations = new AlertDestinations(backend);
     Incidents incidents = new Incidents(backend);
@@ -68,6 +73,8 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
         new Endpoint(GET, "/v1/queries/{id}/answers/{epoch}", VIEWER, answers::one),
         new Endpoint(GET, "/v1/queries/{id}/recent-keys", VIEWER, answers::recentKeys),
+        new Endpoint(GET, "/v1/queries/{id}/series", VIEWER, series::series),
+        new Endpoint(GET, "/v1/queries/{id}/percentile", VIEWER, series::percentile),
         new Endpoint(GET, "/v1/answers/stream", VIEWER, streaming::open),
         new Endpoint(GET, "/v1/overview", VIEWER, overview::show),
         new Endpoint(PUT, "/v1/overview", ADMINISTRATOR, overview::turnOn),
@@ -111,6 +118,8 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/audit", ADMINISTRATOR, tokens::audit),
         new Endpoint(GET, "/v1/backup", ADMINISTRATOR, backups::take),
         new Endpoint(POST, RESTORE, ADMINISTRATOR, backups::restore),
+        new Endpoint(GET, "/v1/backup/history", ADMINISTRATOR, historyBackups::take),
+        new Endpoint(POST, RESTORE_HISTORY, ADMINISTRATOR, historyBackups::restore),
         new Endpoint(GET, STATUS, VIEWER, health::status),
         new Endpoint(GET, SignOn.PATH, null, signOn::isOffered),
         new Endpoint(POST, SignOn.PATH + "/browser", null, signOn::beginInBrowser),

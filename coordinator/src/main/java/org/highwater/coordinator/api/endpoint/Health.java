@@ -137,6 +137,10 @@ public final class Health {
     if (backend.isReady()) {
       addAnswers(json.putObject("answers"), ids(devices, Fleet.Device::waitsForExports));
     }
+    json.putObject("history")
+        .put("bytes", backend.history().bytes())
+        .put("unchecked_files", backend.history().uncheckedFiles())
+        .put("lacking_files", backend.history().lackingFiles());
     addCoordinators(json.putArray("coordinators"), catalog);
     addSites(json.putArray("sites"), Site.allOf(catalog, backend.fleet(), devices));
     return Reply.json(

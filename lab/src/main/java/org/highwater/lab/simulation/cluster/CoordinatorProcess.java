@@ -13,12 +13,14 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.highwater.aggregation.report.ReportNode;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.coordinator.history.RollUps;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedMember;
@@ -183,6 +185,7 @@ public final class CoordinatorProcess {
                       .setCorrectsTime(true)
                       .setDropsUnusedLists(true)),
           r -> {});
+      RollUps.due(state(), host::unixMs).ifPresent(command -> append(command, r -> {}));
       // The state machine takes this only when a new secret is due.
       append(
           Command.newBuilder()
@@ -214,6 +217,10 @@ public final class CoordinatorProcess {
       requireNonNull(confirmer).run();
       host.after(ReportNode.TICK_MS, () -> awaitSwitches(query, onConfirmed));
     }
+  }
+
+  ClusterState state() {
+    return requireNonNull(replica).state;
   }
 
   long timeMs() {

@@ -21,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class NoTables implements Tables {
   private final Map<Table, Map<ByteBuffer, byte[]>> kept =
-      Map.of(Table.PANES, new HashMap<>(), Table.ANSWERS, new HashMap<>());
+      Map.of(
+          Table.PANES,
+          new HashMap<>(),
+          Table.ANSWERS,
+          new HashMap<>(),
+          Table.POOLED_STEPS,
+          new HashMap<>());
 
   /** Shows the reader every answer after a position, and returns the new position. */
   static long readOn(ClusterState state, long position, Consumer<StreamEvent> reader) {

@@ -146,6 +146,10 @@ public final class Observations {
         .collect(Collectors.toMap(entry -> entry.getKey().low(), Map.Entry::getValue));
   }
 
+  ClusterState state() {
+    return committed;
+  }
+
   Plan plan() {
     return committed.catalog().plan();
   }

@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class Operator {
   private int requests;
   private long assessedVersion = Timeline.START_MS;
   private boolean awaitsSwitches = true;
+  private boolean keepsSums;
 
   public Operator(SimulatedCluster cluster, SplittableRandom random) {
     this.cluster = cluster;
@@ -43,6 +46,12 @@ public final class Operator {
   /** If not, its queries get their first epochs as they are saved, like those of a restore. */
   public Operator awaitingSwitches(boolean awaits) {
     awaitsSwitches = awaits;
+    return this;
+  }
+
+  /** Has each of its sums without a window keep a series. */
+  Operator keepingSums() {
+    keepsSums = true;
     return this;
   }
 
@@ -146,11 +155,15 @@ public final class Operator {
       return;
     }
 
-    ByteString json = ByteString.copyFromUtf8(question.json());
+    Query query = QueryJson.parse(question.json().getBytes(UTF_8));
+    boolean isKept = keepsSums && !query.hasWindow() && !query.measure().isDistinct();
+    ByteString json =
+        ByteString.copyFromUtf8(
+            isKept ? QueryJson.write(query.withKeepDays(1)).toString() : question.json());
     Submit.Builder submit =
         Submit.newBuilder()
             .setQueryJson(json)
-            .setLossyFilter(Planner.wantsLossyFilter(QueryJson.parse(json.toByteArray())))
+            .setLossyFilter(Planner.wantsLossyFilter(query))
             .setAssessedPlanVersion(assessedVersion)
             .setEnvelopeTotal(question.envelope(cluster.traffic.mostRecords()))
             .setEnvelopeBusiestSwitch(question.envelope(cluster.traffic.mostRecordsAtOneSwitch()));

@@ -7,11 +7,11 @@ import java.util.List;
  * A key as one string. It has labels and not their numbers, so it means the same under every
  * version of a list. Each part begins with a control character, which no label has.
  */
-public final class KeyText {
+public final class StoredKey {
   private static final char TEXT = 1;
   private static final char NUMBER = 2;
 
-  private KeyText() {}
+  private StoredKey() {}
 
   /** Takes a key as an answer shows it. */
   public static String write(List<Object> key) {

@@ -1,0 +1,94 @@
+package org.highwater.cli.series;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.query.QueryNames;
+import org.highwater.cli.remote.Durations;
+import org.highwater.cli.remote.EpochTimes;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.SeriesRange;
+import org.highwater.core.history.Resolution;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Rates;
+import org.highwater.core.time.Epochs;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A command that reads a range of one series. */
+abstract class RangeCommand extends RemoteCommand {
+  private static final int TOP_FOR_PEOPLE = 10;
+
+  @Parameters(paramLabel = "QUERY", description = "The id or name of a query with KEEP.")
+  String name;
+
+  @Option(
+      names = "--last",
+      paramLabel = "DURATION",
+      defaultValue = "1d",
+      converter = Durations.class,
+      description = "How far back to go.")
+  Duration last;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      converter = EpochTimes.class,
+      description = "Start here instead: " + EpochTimes.HELP)
+  Long fromEpoch;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      converter = EpochTimes.Ends.class,
+      description = "End before this, and not now.")
+  EpochTimes.End end;
+
+  @Option(
+      names = "--step",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "The length of a step: 5m, or 1h for a range that begins over 40 days ago.")
+  Duration step;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "One key, with commas between its parts.")
+  String key;
+
+  @Option(
+      names = "--top",
+      paramLabel = "N",
+      description =
+          "How many of the largest keys; 0 for all. A table shows 10, and JSON and CSV all.")
+  Integer top;
+
+  abstract void print(HighwaterClient client, String id, SeriesRange range, Output output);
+
+  @Override
+  protected final int run(HighwaterClient client, Output output) throws IOException {
+    Instant now = Instant.now();
+    Instant to = end == null ? now : Instant.ofEpochMilli(Epochs.startMs(end.after(fromEpoch)));
+    Instant from =
+        fromEpoch == null ? to.minus(last) : Instant.ofEpochMilli(Epochs.startMs(fromEpoch));
+    Duration fine = Duration.ofDays(Resolution.FIVE_MINUTES.daysKept(Integer.MAX_VALUE));
+    Resolution usual = from.isBefore(now.minus(fine)) ? Resolution.HOUR : Resolution.FIVE_MINUTES;
+    SeriesRange range =
+        new SeriesRange(
+            from,
+            to,
+            step == null ? Duration.ofMinutes(usual.minutes()) : step,
+            top != null ? top : output.isForPeople() ? TOP_FOR_PEOPLE : 0,
+            key);
+    print(client, QueryNames.idOf(client, name), range, output);
+    return 0;
+  }
+
+  /** A sum over so many epochs, as in {@code 12.3 Gbps}. */
+  static String rate(Measure.Kind measure, double sum, long epochs) {
+    return Rates.format(measure, sum / epochs);
+  }
+}

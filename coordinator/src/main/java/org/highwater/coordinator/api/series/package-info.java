@@ -1,0 +1,2 @@
+/** The endpoints for kept queries' series and percentiles, and for their backups. */
+package org.highwater.coordinator.api.series;

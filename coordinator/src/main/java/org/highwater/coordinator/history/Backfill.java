@@ -1,0 +1,149 @@
+package org.highwater.coordinator.history;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.Supplier;
+import org.highwater.state.history.HistoryState;
+import org.highwater.state.history.StepFiles;
+import org.highwater.state.message.HistoryPage;
+import org.highwater.state.message.StepId;
+import org.highwater.state.message.StoredStep;
+
+/**
+ * Checks this coordinator's files against the series in the replicated state, one file at a time
+ * and newest first, and copies the steps that it lacks from other coordinators. Steps never change,
+ * so any copy is right. One thread calls {@link #checkNext}, and any may call the rest.
+ */
+public final class Backfill {
+  /** A reply ends with the step that takes it past this, which a gigabit link sends in 8 ms. */
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** Another coordinator, whose {@link #answer} it calls. It throws if that gives no reply. */
+  public interface Peer {
+    byte[] ask(byte[] request) throws IOException;
+  }
+
+  private final StepFiles files;
+  private final Supplier<List<Peer>> peers;
+  private final SequencedSet<StepId> unchecked = new LinkedHashSet<>();
+
+  /** The files that lack a step which no other coordinator gave. */
+  private final SequencedSet<StepId> lacking = new LinkedHashSet<>();
+
+  public Backfill(StepFiles files, Supplier<List<Peer>> peers) {
+    this.files = files;
+    this.peers = peers;
+  }
+
+  /** Has every file checked that should exist. */
+  public void checkAll(HistoryState history, long nowMinute) {
+    List<StepId> all =
+        history.all().stream()
+            .flatMap(series -> series.kept(nowMinute).map(StepFiles::fileOf).distinct())
+            .sorted(Comparator.comparingLong(StepId::getMinute).reversed())
+            .toList();
+    synchronized (this) {
+      unchecked.addAll(all);
+    }
+  }
+
+  /** Has this step's file checked before the others, since a reader wants it. */
+  public synchronized void checkFirst(StepId step) {
+    unchecked.addFirst(StepFiles.fileOf(step));
+  }
+
+  /** Has the files checked again that could not be filled. */
+  public synchronized void retry() {
+    unchecked.addAll(lacking);
+  }
+
+  public synchronized int uncheckedFiles() {
+    return unchecked.size();
+  }
+
+  public synchronized int lackingFiles() {
+    return lacking.size();
+  }
+
+  /** Returns how many bytes it read and copied, or nothing if no file waits. */
+  public Optional<Long> checkNext(HistoryState history, long nowMinute) throws IOException {
+    StepId file;
+    synchronized (this) {
+      if (unchecked.isEmpty()) {
+        return Optional.empty();
+      }
+      file = unchecked.getFirst();
+    }
+    boolean isWhole = false;
+    try {
+      Map<Long, ByteString> present = files.read(file);
+      List<StepId> wanted = new ArrayList<>();
+      history
+          .find(file.getQuery())
+          .ifPresent(series -> wanted.addAll(series.keptIn(file, nowMinute)));
+      wanted.removeIf(step -> present.containsKey(step.getMinute()));
+      for (Peer peer : wanted.isEmpty() ? List.<Peer>of() : peers.get()) {
+        copy(wanted, peer);
+      }
+      isWhole = wanted.isEmpty();
+      return Optional.of(files.bytesOf(file));
+    } finally {
+      note(file, isWhole);
+    }
+  }
+
+  private synchronized void note(StepId file, boolean isWhole) {
+    unchecked.remove(file);
+    if (isWhole) {
+      lacking.remove(file);
+    } else {
+      lacking.add(file);
+    }
+  }
+
+  /** Takes out of the list what the peer had. */
+  private void copy(List<StepId> wanted, Peer peer) throws IOException {
+    while (!wanted.isEmpty()) {
+      HistoryPage.Builder request = HistoryPage.newBuilder();
+      wanted.forEach(step -> request.addSteps(StoredStep.newBuilder().setId(step)));
+      List<StoredStep> given;
+      try {
+        given = HistoryPage.parseFrom(peer.ask(request.build().toByteArray())).getStepsList();
+      } catch (IOException unreachable) {
+        return;
+      }
+      files.write(given);
+      if (!wanted.removeAll(given.stream().map(StoredStep::getId).toList())) {
+        return;
+      }
+    }
+  }
+
+  /** The reply to another coordinator, which asks for steps of one file. Reads the disk. */
+  public byte[] answer(byte[] request) {
+    try {
+      List<StoredStep> wanted = HistoryPage.parseFrom(request).getStepsList();
+      Map<Long, ByteString> present = files.read(StepFiles.fileOf(wanted.getFirst().getId()));
+      HistoryPage.Builder reply = HistoryPage.newBuilder();
+      int bytes = 0;
+      for (StoredStep step : wanted) {
+        ByteString content = present.get(step.getId().getMinute());
+        if (content != null && bytes < PAGE_BYTES) {
+          reply.addSteps(step.toBuilder().setContent(content));
+          bytes += content.size();
+        }
+      }
+      return reply.build().toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

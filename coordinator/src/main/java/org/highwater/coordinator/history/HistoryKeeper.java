@@ -1,0 +1,277 @@
+package org.highwater.coordinator.history;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.history.Resolution;
+import org.highwater.state.history.HistoryState;
+import org.highwater.state.history.StepFiles;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.StepId;
+import org.highwater.state.model.StoredQuery;
+import org.highwater.wire.process.PeriodicTask;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one coordinator's work on history, on threads of its own: it writes the steps that the log
+ * has applied, copies those that it lacks, deletes old ones, and on the leader rolls up new ones.
+ * Copying and rolling up wait while an epoch is being published.
+ */
+public final class HistoryKeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryKeeper.class);
+  private static final int TURN_MS = 100;
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  /** Checking and copying take at most 100 MB a second of a disk, which the log also needs. */
+  private static final long BYTES_A_TURN = 10 << 20;
+
+  private static final int RETRY_MS = 5_000;
+  private static final int EXPIRY_MINUTES = 10;
+
+  /** A broken disk fails in every turn, so it is reported only so often. */
+  private static final long WARNING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final String name;
+  private final long diskBytes;
+  private final ClusterState state;
+  private final ReplicatedLog log;
+  private final BooleanSupplier isPublishing;
+  private final StepFiles files;
+  private final Backfill backfill;
+  private final Counter failures;
+  private final SecureRandom random = new SecureRandom();
+  private final ScheduledExecutorService threads =
+      Executors.newScheduledThreadPool(3, new DefaultThreadFactory("history", true));
+
+  /** A snapshot replaces this object, and may have passed over steps. */
+  private volatile @Nullable HistoryState checked;
+
+  private volatile long budgetBytes;
+  private long checkedMinute;
+  private long droppedWhenChecked;
+  private long expiredMinute;
+  private volatile long warnedNanos = System.nanoTime() - WARNING_GAP_NANOS;
+
+  /**
+   * Starts its threads.
+   *
+   * @param diskBytes the budget for all series
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing ends them.
+  public static HistoryKeeper start(
+      String name,
+      Path directory,
+      long diskBytes,
+      ClusterState state,
+      ReplicatedLog log,
+      BooleanSupplier isPublishing,
+      MeterRegistry metrics) {
+    HistoryKeeper keeper =
+        new HistoryKeeper(name, directory, diskBytes, state, log, isPublishing, metrics);
+    keeper.register(metrics);
+    log.answerWith(keeper.backfill::answer);
+    keeper.repeat("Writing steps", keeper.files::writeWaiting);
+    keeper.repeat("Rolling up", keeper::rollUp);
+    keeper.repeat("Checking the files of steps", keeper::check);
+    PeriodicTask.start(keeper.threads, RETRY_MS, keeper.backfill::retry);
+    return keeper;
+  }
+
+  private HistoryKeeper(
+      String name,
+      Path directory,
+      long diskBytes,
+      ClusterState state,
+      ReplicatedLog log,
+      BooleanSupplier isPublishing,
+      MeterRegistry metrics) {
+    this.name = name;
+    this.diskBytes = diskBytes;
+    budgetBytes = diskBytes;
+    this.state = state;
+    this.log = log;
+    this.isPublishing = isPublishing;
+    files = new StepFiles(directory, state.unwrittenSteps());
+    backfill = new Backfill(files, this::peers);
+    failures =
+        Counter.builder("highwater.history.failures")
+            .description("Attempts to roll up, write or check steps that failed, and are repeated")
+            .register(metrics);
+  }
+
+  private void register(MeterRegistry metrics) {
+    Gauge.builder("highwater.history.size", this::bytes)
+        .description("The steps of all series on this disk")
+        .baseUnit("bytes")
+        .register(metrics);
+    Gauge.builder("highwater.history.unchecked.files", this::uncheckedFiles)
+        .description(
+            "Files of steps that this coordinator has yet to check, and to copy if it lacks them")
+        .register(metrics);
+    Gauge.builder("highwater.history.lacking.files", backfill::lackingFiles)
+        .description("Files that lack a step which no other coordinator gave")
+        .register(metrics);
+    FunctionCounter.builder(
+            "highwater.history.dropped.steps",
+            state.unwrittenSteps(),
+            steps -> (double) steps.dropped())
+        .description("Steps that could not be written for too long, and are left to be copied")
+        .register(metrics);
+  }
+
+  public StepFiles files() {
+    return files;
+  }
+
+  /** Has a step that a reader lacked copied ahead of others. */
+  public void fetch(StepId step) {
+    backfill.checkFirst(step);
+  }
+
+  public long bytes() {
+    return files.bytesByQuery().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** At least 1 until it has looked at what should exist. */
+  public int uncheckedFiles() {
+    return checked == state.history() ? backfill.uncheckedFiles() : 1;
+  }
+
+  public int lackingFiles() {
+    return backfill.lackingFiles();
+  }
+
+  /** What admission may promise to the standing queries' series. */
+  public long budgetBytes() {
+    return budgetBytes;
+  }
+
+  /** What cancelled queries' series take, and what standing ones take beyond their reservations. */
+  private long unreservedBytes() {
+    return files.bytesByQuery().entrySet().stream()
+        .mapToLong(each -> Math.max(0, each.getValue() - reservedBytes(each.getKey())))
+        .sum();
+  }
+
+  private long reservedBytes(long query) {
+    return state
+        .queries()
+        .find(query)
+        .filter(StoredQuery::isStanding)
+        .map(stored -> stored.newest().cost().historyBytes())
+        .orElse(0L);
+  }
+
+  /** The minute of the first epoch that is not finished. Steps expire by this time. */
+  public long nowMinute() {
+    return state.answers().finalizedBelowEpoch() / Resolution.EPOCHS_A_MINUTE;
+  }
+
+  private interface Turn {
+    void run() throws IOException;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing ends them.
+  private void repeat(String what, Turn turn) {
+    PeriodicTask.start(
+        threads,
+        TURN_MS,
+        () -> {
+          try {
+            turn.run();
+          } catch (IOException | RuntimeException e) {
+            failures.increment();
+            if (!threads.isShutdown() && System.nanoTime() - warnedNanos >= WARNING_GAP_NANOS) {
+              warnedNanos = System.nanoTime();
+              LOG.warn("{} failed, and will be tried again", what, e);
+            }
+          }
+        });
+  }
+
+  private void rollUp() {
+    while (log.inTouch()
+        && log.leader().filter(name::equals).isPresent()
+        && !isPublishing.getAsBoolean()
+        && !threads.isShutdown()) {
+      Optional<Command.Builder> due = RollUps.due(state, random::nextLong);
+      if (due.isEmpty()) {
+        return;
+      }
+      try {
+        log.append(due.get().build().toByteArray(), TIMEOUT).join();
+      } catch (CompletionException unknown) {
+        // Whoever leads next makes it again.
+        return;
+      }
+    }
+  }
+
+  private void check() throws IOException {
+    if (!log.recovered() || !state.isInService() || state.awaitsBegin()) {
+      return;
+    }
+    HistoryState history = state.history();
+    long nowMinute = nowMinute();
+    long dropped = state.unwrittenSteps().dropped();
+    // A daily reading finds damage while other coordinators still have the step.
+    if (history != checked
+        || dropped != droppedWhenChecked
+        || nowMinute >= checkedMinute + Resolution.MINUTES_A_DAY) {
+      backfill.checkAll(history, nowMinute);
+      checked = history;
+      checkedMinute = nowMinute;
+      droppedWhenChecked = dropped;
+    }
+    if (nowMinute >= expiredMinute + EXPIRY_MINUTES) {
+      expiredMinute = nowMinute;
+      files.expire(history, nowMinute);
+    }
+    budgetBytes = diskBytes - unreservedBytes();
+    for (long bytes = 0; bytes < BYTES_A_TURN && !isPublishing.getAsBoolean(); ) {
+      bytes += backfill.checkNext(history, nowMinute).orElse(BYTES_A_TURN);
+    }
+  }
+
+  private List<Backfill.Peer> peers() {
+    return state.catalog().members().stream()
+        .map(Member::name)
+        .filter(other -> !other.equals(name))
+        // The leader's links carry every answer, so it is asked last.
+        .sorted(Comparator.comparing(other -> log.leader().equals(Optional.of(other))))
+        .<Backfill.Peer>map(other -> request -> ask(other, request))
+        .toList();
+  }
+
+  private byte[] ask(String other, byte[] request) throws IOException {
+    try {
+      return log.ask(other, request, TIMEOUT).join();
+    } catch (CompletionException e) {
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+}

@@ -1,0 +1,445 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.coordinator.history.Backfill;
+import org.highwater.coordinator.history.RollUps;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.SavedPane;
+import org.highwater.core.answer.StoredKey;
+import org.highwater.core.history.Point;
+import org.highwater.core.json.SeriesJson;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.history.StepFiles;
+import org.highwater.state.history.UnwrittenSteps;
+import org.highwater.state.message.Command;
+import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.frame.Summary;
+import org.highwater.wire.message.Pane;
+import org.highwater.wire.message.PaneCounts;
+import org.highwater.wire.message.PaneKey;
+import org.highwater.wire.message.PaneTerms;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Series through the API, from panes whose counts are exact and whose floor is 10. */
+class SeriesTest extends TwoNodes {
+  private static final String KEPT =
+      """
+      {"key": ["dst_port"], "measure": "bytes", "threshold": {"absolute": 1e9}, "epsilon": 0.2,
+       "keep_days": 50}""";
+  private static final int FLOOR = 10;
+  private static final long MINUTE_MS = 60_000;
+  private static final long DAY_MS = 86_400_000;
+
+  private final SplittableRandom runIds = new SplittableRandom(1);
+
+  /** By epoch and port. */
+  private final TreeMap<Long, Map<Integer, Long>> played = new TreeMap<>();
+
+  private String id;
+  private long startMs;
+
+  @BeforeEach
+  void submit() {
+    startMs = fleet.nowMs;
+    Node.Response saved = a.send(Node.ADMIN, "POST", "/v1/queries", KEPT);
+    assertThat(saved.json().at("/query/keep_days").asInt()).as("%s", saved.json()).isEqualTo(50);
+    assertThat(saved.json().at("/cost/history").asLong()).isPositive();
+    id = saved.text("id");
+  }
+
+  /** Port 1 is steady, 2 rises, 3 comes in one epoch of seven, and 4 stays under the floor. */
+  private static Map<Integer, Long> trafficIn(long epoch) {
+    return Map.of(1, 1_000L, 2, 20 + epoch % 720, 3, epoch % 7 == 0 ? 5_000L : 0, 4, 9L);
+  }
+
+  /** Lets so many epochs pass, and answers each that the query is owed an answer for. */
+  private void play(Node node, int epochs) {
+    long number = QueryIds.number(id).orElseThrow();
+    for (int i = 0; i < epochs; i++) {
+      fleet.nowMs += Epochs.LENGTH_MS;
+      long epoch = node.backend.state().firstUnpublishedEpoch(number);
+      if (epoch < Epochs.at(fleet.nowMs)
+          && node.backend
+              .state()
+              .queries()
+              .find(number)
+              .orElseThrow()
+              .planned()
+              .isActiveIn(epoch)) {
+        int version =
+            node.backend.state().queries().find(number).orElseThrow().at(epoch).queryVersion();
+        played.put(epoch, trafficIn(epoch));
+        node.publish(List.of(answer(number, version, epoch, 0, "0-13", Map.of(1, 77L))));
+        node.publish(List.of(answer(number, version, epoch, 1, "0-14", trafficIn(epoch))));
+      }
+      node.periodicCommands.run();
+      for (Optional<Command.Builder> due;
+          (due = RollUps.due(node.backend.state(), runIds::nextLong)).isPresent(); ) {
+        node.log().append(due.get().build().toByteArray(), Duration.ZERO).join();
+      }
+    }
+  }
+
+  private static Answer answer(
+      long query,
+      int version,
+      long epoch,
+      int revision,
+      String switches,
+      Map<Integer, Long> ports) {
+    DeviceSet contributors = DeviceSet.parse(switches);
+    DeviceSet missing = DeviceSet.parse("0-15").minus(contributors);
+    PaneCounts.Builder counts = PaneCounts.newBuilder().setFloor(FLOOR);
+    ports.forEach(
+        (port, bytes) -> {
+          if (bytes > FLOOR) {
+            counts.addKeys(
+                PaneKey.newBuilder().setText(StoredKey.write(List.of(port))).setAmount(bytes));
+          }
+        });
+    ErrorSummary declared = new ErrorSummary();
+    declared.add(new Summary(1 << 20, 0, 0, 0, 0), 0, 1);
+    Pane pane =
+        Pane.newBuilder()
+            .setTerms(PaneTerms.newBuilder().setQueryVersion(version))
+            .setDeclared(declared.toBytes())
+            .setCounts(counts.build().toByteString())
+            .setFloor(FLOOR)
+            .setMissingSwitches(missing.size())
+            .build();
+    return new Answer(
+            query,
+            epoch,
+            revision,
+            Answer.Status.OK,
+            null,
+            Epochs.closeMs(epoch),
+            false,
+            contributors,
+            missing,
+            null,
+            1e9,
+            0.1,
+            1e-6,
+            List.of())
+        .withPane(
+            new SavedPane(pane.toByteArray(), List.of()),
+            null,
+            new Answer.Traffic(1, 1),
+            DeviceSet.EMPTY);
+  }
+
+  private String range(int stepSeconds) {
+    return "?from_ms="
+        + startMs
+        + "&to_ms="
+        + (startMs + 9 * DAY_MS)
+        + "&step_seconds="
+        + stepSeconds;
+  }
+
+  private Node.Response series(Node node, int stepSeconds, String more) {
+    return node.get("/v1/queries/" + id + "/series" + range(stepSeconds) + more);
+  }
+
+  private List<Point> points(Node node, int stepSeconds) {
+    Node.Response reply = series(node, stepSeconds, "");
+    assertThat(reply.status()).as("%s", reply.json()).isEqualTo(200);
+    return SeriesJson.parsePoints(reply.json());
+  }
+
+  /** Returns how many epochs the points cover. */
+  private int assertExact(List<Point> points, int stepSeconds) {
+    for (Point point : points) {
+      Map<Long, Map<Integer, Long>> epochs =
+          played.subMap(
+              Epochs.at(point.startMs()), Epochs.at(point.startMs() + 1000L * stepSeconds));
+      assertThat(point.startMs() % (1000L * stepSeconds)).isZero();
+      assertThat(point.epochs()).isEqualTo(epochs.size());
+      assertThat(point.gaps()).isEqualTo(epochs.size());
+      assertThat(point.unlistedUpper()).isEqualTo((double) FLOOR * epochs.size());
+      Map<Object, List<Double>> wanted = new HashMap<>();
+      for (int port = 1; port <= 3; port++) {
+        int each = port;
+        double sum = epochs.values().stream().mapToLong(ports -> ports.get(each)).sum();
+        long absent = epochs.values().stream().filter(ports -> ports.get(each) == 0).count();
+        if (sum > 0) {
+          wanted.put(port, List.of(sum, sum + FLOOR * absent));
+        }
+      }
+      Map<Object, List<Double>> listed = new HashMap<>();
+      point
+          .keys()
+          .forEach(key -> listed.put(key.key().getFirst(), List.of(key.lower(), key.upper())));
+      assertThat(listed).isEqualTo(wanted);
+    }
+    return points.stream().mapToInt(Point::epochs).sum();
+  }
+
+  @Test
+  void stepsOfEveryLengthAddUpTheLastRevisionsAcrossAnEditAndOutlastACancel() {
+    play(a, 400);
+    assertThat(a.send(Node.ADMIN, "PATCH", "/v1/queries/" + id, "{\"delta\": 1e-5}").status())
+        .isEqualTo(200);
+    play(a, 430);
+    assertThat(points(b, 3_600)).hasSize(1);
+    assertThat(points(b, 3_600).getFirst().delta()).isBetween(1.09e-5, 1.11e-5);
+    List<Point> before = points(a, 300);
+
+    a.send(Node.ADMIN, "DELETE", "/v1/queries/" + id, null);
+    play(a, 60);
+
+    assertThat(a.get("/v1/queries/" + id).status()).isEqualTo(410);
+    assertThat(points(b, 300)).startsWith(before.toArray(Point[]::new));
+    for (int step : List.of(60, 120, 300, 600, 3_600, 7_200)) {
+      assertThat(assertExact(points(b, step), step))
+          .as("in steps of %d s", step)
+          .isEqualTo(played.size());
+      assertThat(series(a, step, "").raw().body()).isEqualTo(series(b, step, "").raw().body());
+    }
+  }
+
+  @Test
+  void aPointWaitsUntilItsEpochsCanGetNoMoreRevisions() {
+    fleet.heldEpoch = Epochs.at(startMs) + 11;
+    play(a, 60);
+    assertThat(points(a, 60)).isEmpty();
+    fleet.heldEpoch = Long.MAX_VALUE;
+    play(a, 30);
+    assertThat(assertExact(points(a, 60), 60)).isGreaterThan(60);
+  }
+
+  @Test
+  void topKeyAndCsvKeepThePointsOwnBound() {
+    play(a, 40);
+    Point whole = points(a, 60).getFirst();
+    Point top = SeriesJson.parsePoints(series(a, 60, "&top=1").json()).getFirst();
+    Point one = SeriesJson.parsePoints(series(a, 60, "&key=2").json()).getFirst();
+    assertThat(series(a, 60, "&top=1").json().at("/omitted_upper/0").asDouble())
+        .isEqualTo(whole.keys().get(1).upper());
+    assertThat(top.keys()).containsExactly(whole.keys().getFirst());
+    assertThat(one.keys()).containsExactly(whole.keys().getLast());
+    assertThat(List.of(top.unlistedUpper(), one.unlistedUpper()))
+        .containsOnly(whole.unlistedUpper());
+    assertThat(series(a, 60, "&key=1&format=csv").raw().body().lines().toList())
+        .contains(
+            "2027-01-15T08:01:00Z,1800000060000,12,12,120,1,12000,12000,12000,1600,1600,1600");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.001", "10", "50", "70", "95", "100"})
+  void aPercentileIsAsNarrowAsTheSeriesShows(String percent) {
+    play(a, 130);
+    List<Point> points = points(a, 60);
+    assertThat(points).hasSize(10);
+    int rank = Math.max(1, (int) Math.ceil(Double.parseDouble(percent) / 10));
+    JsonNode json = b.get("/v1/queries/" + id + "/percentile" + range(60) + "&p=" + percent).json();
+    assertThat(json.path("points").asInt()).isEqualTo(10);
+    assertThat(json.path("gaps").asLong()).isEqualTo(points.stream().mapToLong(Point::gaps).sum());
+    assertThat(SeriesJson.parsePercentile(json).keys())
+        .hasSize(3)
+        .allSatisfy(
+            key -> {
+              List<Answer.ListedKey> all =
+                  points.stream()
+                      .flatMap(point -> point.keys().stream())
+                      .filter(each -> each.key().equals(key.key()))
+                      .toList();
+              assertThat(key.lower())
+                  .isEqualTo(
+                      all.stream().map(Answer.ListedKey::lower).sorted().toList().get(rank - 1));
+              assertThat(key.upper())
+                  .isEqualTo(
+                      all.stream().map(Answer.ListedKey::upper).sorted().toList().get(rank - 1));
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "series, 0, 90, '', 400, step_seconds",
+    "series, 0, 0, '', 400, step_seconds",
+    "series, 2, 60, '', 200, ''",
+    "series, 3, 60, '', 400, step_seconds",
+    "series, 40, 300, '', 200, ''",
+    "series, 41, 300, '', 400, step_seconds",
+    "series, 50, 3600, '', 200, ''",
+    "series, 51, 3600, '', 410, from_ms",
+    "series, -1, 60, '', 400, to_ms",
+    "series, 0, 999999999999999960, '', 200, ''",
+    "series, 0, 60, &key=http, 400, key",
+    "series, 0, 60, &top=0, 400, top",
+    "series, 0, 60, &format=xml, 400, format",
+    "series, 0, 60, &p=95, 400, p",
+    "percentile, 0, 60, &p=0, 400, p",
+    "percentile, 0, 60, &p=100.01, 400, p",
+    "percentile, 0, 60, &p=NaN, 400, p",
+    "percentile, 0, 60, &p=99.9, 200, ''",
+  })
+  void aBadRangeStepOrKeyIsNamed(
+      String what, int daysAgo, long step, String more, int status, String field) {
+    Node.Response reply =
+        a.get(
+            "/v1/queries/%s/%s?from_ms=%d&to_ms=%d&step_seconds=%d%s"
+                .formatted(id, what, fleet.nowMs - daysAgo * DAY_MS, fleet.nowMs, step, more));
+    assertThat(reply.status()).as("%s", reply.json()).isEqualTo(status);
+    assertThat(reply.text("field")).isEqualTo(field);
+  }
+
+  @Test
+  void onlyASumWithoutAWindowIsKeptAndNoEditChangesThat() {
+    for (String query :
+        List.of(
+            KEPT.replace("50", "0"),
+            KEPT.replace("50", "401"),
+            KEPT.replace("50", "1.5"),
+            KEPT.replace("50", "1, \"window_seconds\": 10"),
+            KEPT.replace("\"bytes\"", "{\"distinct\": [\"src_ip\"]}"))) {
+      assertThat(a.send(Node.ADMIN, "POST", "/v1/queries", query).text("field"))
+          .isEqualTo("keep_days");
+    }
+    assertThat(a.send(Node.ADMIN, "PATCH", "/v1/queries/" + id, "{\"keep_days\": 9}").status())
+        .isEqualTo(400);
+    id = a.submit().text("id");
+    assertThat(series(a, 60, "").text("field")).isEqualTo("keep_days");
+    id = "q-999";
+    assertThat(series(a, 60, "").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aCoordinatorThatLacksAStepSays503UntilItHasCopiedIt() throws IOException {
+    play(a, 90);
+    List<Point> whole = points(b, 60);
+    StepFiles files = b.backend.history().files();
+    files.writeWaiting();
+    for (Path file : DurableFiles.tree(directory.resolve("b-history"))) {
+      if (Files.isRegularFile(file)) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[5] ^= 1;
+        Files.write(file, bytes);
+      }
+    }
+    assertThat(series(b, 60, "").status()).isEqualTo(503);
+    assertThat(b.get("/v1/queries/" + id + "/percentile" + range(60)).status()).isEqualTo(503);
+    startMs += MINUTE_MS;
+    assertThat(points(b, 60))
+        .as("the steps after the damage")
+        .isEqualTo(whole.subList(1, whole.size()));
+    startMs -= MINUTE_MS;
+
+    Backfill other = new Backfill(a.backend.history().files(), List::of);
+    Backfill own = new Backfill(files, () -> List.of(other::answer));
+    long nowMinute = b.backend.history().nowMinute();
+    own.checkAll(b.backend.state().history(), nowMinute);
+    while (own.checkNext(b.backend.state().history(), nowMinute).isPresent()) {
+      assertThat(own.lackingFiles()).isZero();
+    }
+    assertThat(points(b, 60)).isEqualTo(whole);
+  }
+
+  @Test
+  void aSnapshotHoldsTheStepsThatAreNotYetInFiles() throws IOException {
+    a.backend.history().close();
+    play(a, 40);
+    a.backend.state().saveTo(directory.resolve("snapshot"));
+    UnwrittenSteps loaded = new UnwrittenSteps();
+    loaded.loadFrom(directory.resolve("snapshot"));
+    assertThat(loaded.all()).isNotEmpty().isEqualTo(a.backend.state().unwrittenSteps().all());
+
+    b.backend.state().loadFrom(directory.resolve("snapshot"));
+    assertThat(b.backend.state().history().save()).isEqualTo(a.backend.state().history().save());
+  }
+
+  @Test
+  void aForcedStartKeepsTheSeriesAndGoesOnAfterTheLostEpochs() {
+    play(a, 100);
+    List<Point> before = points(a, 60);
+    a.found();
+    fleet.nowMs += 20 * MINUTE_MS;
+    a.beginAt(fleet.nowMs);
+    play(a, 480);
+
+    assertThat(points(a, 60)).startsWith(before.toArray(Point[]::new));
+    assertExact(points(a, 60), 60);
+    assertExact(points(a, 300), 300);
+    assertThat(assertExact(points(a, 3_600), 3_600)).isBetween(450, 490);
+  }
+
+  @Test
+  void aBackupBringsTheSeriesIntoANewCluster() throws IOException {
+    play(a, 100);
+    List<Point> before = points(a, 60);
+    String backup = a.get("/v1/backup").raw().body();
+    List<JsonNode> pages = new ArrayList<>(List.of(a.get("/v1/backup/history").json()));
+    while (pages.getLast().hasNonNull("next")) {
+      pages.add(a.get("/v1/backup/history?after=" + pages.getLast().path("next").asText()).json());
+    }
+    played.tailMap(Epochs.at(before.getLast().startMs() + MINUTE_MS)).clear();
+
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.log().leader = "fresh";
+      String first = pages.getFirst().toString();
+      assertThat(fresh.send(Node.ADMIN, "POST", "/v1/restore/history", first).status())
+          .isEqualTo(409);
+      assertThat(fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).status()).isEqualTo(200);
+      play(fresh, 30);
+      assertThat(
+              fresh
+                  .send(
+                      Node.ADMIN,
+                      "POST",
+                      "/v1/restore/history",
+                      first.replace("\"data\":\"", "\"data\":\"A"))
+                  .status())
+          .isEqualTo(400);
+      fresh.send(Node.ADMIN, "POST", "/v1/restore/history", first);
+      assertThat(series(fresh, 60, "").status()).isEqualTo(503);
+      for (JsonNode page : pages) {
+        assertThat(fresh.send(Node.ADMIN, "POST", "/v1/restore/history", page.toString()).status())
+            .isEqualTo(200);
+      }
+      play(fresh, 620);
+
+      assertThat(points(fresh, 60)).startsWith(before.toArray(Point[]::new));
+      assertExact(points(fresh, 300), 300);
+      assertThat(assertExact(points(fresh, 3_600), 3_600)).isGreaterThan(690);
+    }
+  }
+
+  @Test
+  void filesGoByTheirAgeButARunsLastStepsStayForItsWholeTime() throws IOException {
+    play(a, 800);
+    a.send(Node.ADMIN, "DELETE", "/v1/queries/" + id, null);
+    play(a, 30);
+    StepFiles files = a.backend.history().files();
+    files.writeWaiting();
+    List<Point> hours = points(a, 3_600);
+    long minute = startMs / MINUTE_MS;
+
+    files.expire(a.backend.state().history(), minute + 50 * 1_440);
+    assertThat(points(a, 3_600)).hasSize(2).isEqualTo(hours);
+    assertThat(series(a, 60, "").status()).as("the first minutes").isEqualTo(503);
+
+    files.expire(a.backend.state().history(), minute + 54 * 1_440);
+    assertThat(directory.resolve("a-history")).isEmptyDirectory();
+    assertThat(a.backend.history().bytes()).isZero();
+  }
+}

@@ -1,0 +1,119 @@
+package org.highwater.core.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.history.Percentile;
+import org.highwater.core.history.Point;
+import org.highwater.core.query.Measure;
+
+/** A series and a percentile in JSON, as the API gives them. */
+public final class SeriesJson {
+  private SeriesJson() {}
+
+  /**
+   * @param omittedUppers for each point, the most that a key can have which is not among its keys
+   */
+  public static void write(
+      JsonGenerator json, List<Point> points, List<Double> omittedUppers, Measure.Kind measure)
+      throws IOException {
+    json.writeStartObject();
+    json.writeStringField("measure", measure.name().toLowerCase(Locale.ROOT));
+    json.writeArrayFieldStart("omitted_upper");
+    for (double upper : omittedUppers) {
+      json.writeNumber(upper);
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("points");
+    for (Point point : points) {
+      json.writeStartObject();
+      json.writeNumberField("start_ms", point.startMs());
+      json.writeNumberField("epochs", point.epochs());
+      json.writeNumberField("gaps", point.gaps());
+      json.writeNumberField("delta", point.delta());
+      AnswerJson.writeNumber(json, "unlisted_upper", point.unlistedUpper());
+      json.writeArrayFieldStart("keys");
+      for (ListedKey key : point.keys()) {
+        AnswerJson.writeKey(json, key);
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  public static void write(JsonGenerator json, Percentile percentile, Measure.Kind measure)
+      throws IOException {
+    json.writeStartObject();
+    json.writeStringField("measure", measure.name().toLowerCase(Locale.ROOT));
+    json.writeNumberField("points", percentile.points());
+    json.writeNumberField("gaps", percentile.gaps());
+    json.writeNumberField("delta", percentile.delta());
+    json.writeArrayFieldStart("keys");
+    for (Percentile.Key key : percentile.keys()) {
+      json.writeStartObject();
+      AnswerJson.writeKeyParts(json, key.key());
+      AnswerJson.writeNumber(json, "lower", key.lower());
+      AnswerJson.writeNumber(json, "upper", key.upper());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  /** The measure that a series or a percentile is in. */
+  public static Measure.Kind measureOf(JsonNode json) {
+    return Measure.Kind.valueOf(json.required("measure").asText().toUpperCase(Locale.ROOT));
+  }
+
+  public static List<Point> parsePoints(JsonNode json) {
+    return json.required("points").valueStream().map(SeriesJson::parsePoint).toList();
+  }
+
+  private static Point parsePoint(JsonNode point) {
+    return new Point(
+        point.required("start_ms").asLong(),
+        point.required("epochs").asInt(),
+        point.required("gaps").asLong(),
+        point.required("delta").asDouble(),
+        point.required("unlisted_upper").asDouble(),
+        point
+            .required("keys")
+            .valueStream()
+            .map(
+                key ->
+                    new ListedKey(
+                        partsOf(key),
+                        key.required("estimate").asDouble(),
+                        key.required("lower").asDouble(),
+                        key.required("upper").asDouble()))
+            .toList());
+  }
+
+  public static Percentile parsePercentile(JsonNode json) {
+    return new Percentile(
+        json.required("points").asInt(),
+        json.required("gaps").asLong(),
+        json.required("delta").asDouble(),
+        json.required("keys")
+            .valueStream()
+            .map(
+                key ->
+                    new Percentile.Key(
+                        partsOf(key),
+                        key.required("lower").asDouble(),
+                        key.required("upper").asDouble()))
+            .toList());
+  }
+
+  private static List<Object> partsOf(JsonNode key) {
+    return key.required("key")
+        .valueStream()
+        .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
+        .toList();
+  }
+}
