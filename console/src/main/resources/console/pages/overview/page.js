@@ -1,12 +1,14 @@
-// The first page: how much traffic there is, and where it goes, over any range of the answers that are kept.
-import { EPOCH_MS, closeOf, dateTime } from '../../format.js';
+// The first page: how much traffic there is, and where it goes, over any range of time.
+import { closeOf, dateTime } from '../../format.js';
 import { request } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
 import { dueEpoch } from '../../link/live.js';
-import { Card, Choice, Empty, Failure, Field, FormButton, Notice, isAdministrator } from '../../parts/basics.js';
+import { Card, Empty, Failure, FormButton, Notice, isAdministrator } from '../../parts/basics.js';
 import { adjust, go } from '../../route.js';
 import { html, useState } from '../../view.js';
 import { TopPanel, TotalPanel } from './panels.js';
+import { RangeTools, fixedRange, rangeOf } from './range.js';
+import { oldestKeptBy } from './series.js';
 
 const PANELS = [
   ['bits', TotalPanel, 'Traffic'],
@@ -17,39 +19,10 @@ const PANELS = [
   ['entry_points', TopPanel, 'Top entry points', 'Switch · interface'],
   ['customers', TopPanel, 'Top customers', 'Customer'],
 ];
-const SPANS = [['60', '5 min'], ['180', '15 min'], ['720', '1 hour'], ['all', 'All kept']];
-const SHORTEST_EPOCHS = 6;
 const READ_AGAIN_MS = 10_000;
 const NOTHING = [];
 
-const epochIn = (text) => (/^\d{1,12}$/.test(text) ? Number(text) : null);
-const epochAt = (time) => Math.ceil(new Date(time) / EPOCH_MS) - 1;
-const localTime = (epoch) => dateTime(closeOf(epoch)).replace(' ', 'T');
-const zoom = (from, to) => go('', { from, to: Math.max(to, from + SHORTEST_EPOCHS) });
-
-/** The range that the address names, or else the last span. A new overview's plots begin where its answers do. */
-function rangeOf(params, oldest, newest) {
-  const [from, to] = [epochIn(params.from), epochIn(params.to)];
-  if (from !== null && to > from) return { from, to, isLive: false };
-  const span = SPANS.find(([value]) => value === params.span)?.[0] ?? SPANS[1][0];
-  const start = Math.max(oldest, span === 'all' ? 0 : newest - span);
-  return { from: Math.min(start, newest - SHORTEST_EPOCHS), to: newest, isLive: true, span };
-}
-
-function RangeTools({ range, oldest }) {
-  const choose = async ({ from, to }) => {
-    if (from >= to) throw new Error('The range must end after it begins.');
-    zoom(epochAt(from), epochAt(to));
-  };
-  const time = (name, label, epoch) => html`<${Field} label=${label}><input name=${name} type="datetime-local" step="1" required defaultValue=${localTime(epoch)} /><//>`;
-  return html`
-    <${Choice} label="Time shown" options=${SPANS} value=${range.span} onChange=${(span) => adjust({ span, from: null, to: null })} />
-    <${FormButton} label="Choose a range" confirm="Show" onSubmit=${choose}>
-      ${time('from', 'From', range.from)} ${time('to', 'To', range.to)}
-      <small>Times are in this browser's zone. Answers are kept from ${dateTime(closeOf(oldest))} on. Dragging across a plot chooses a range too.</small>
-    <//>
-  `;
-}
+const zoom = (from, to) => go('', fixedRange(from, to));
 
 function Invitation({ me, change, turnOn }) {
   return html`
@@ -99,13 +72,14 @@ export function OverviewPage({ me, status, queries, recent, params }) {
       ${data?.panels.length === 0 ? html`<${Invitation} me=${me} change=${change} turnOn=${turnOn} />` : !error && html`<${Empty} title="Reading…" />`}
     `;
   }
-  const oldest = Math.max(status.oldest_epoch, Math.min(...shown.map((saved) => saved.first_epoch)));
-  const range = rangeOf(params, oldest, Math.max(dueEpoch(), ...shown.map(({ id }) => recent.get(id)?.at(-1)?.epoch ?? 0)));
+  const oldest = Math.min(...shown.map(oldestKeptBy));
+  const newest = Math.max(dueEpoch(), ...shown.map(({ id }) => recent.get(id)?.at(-1)?.epoch ?? 0));
+  const range = { ...rangeOf(params, oldest, newest, '180'), oldestAnswer: status.oldest_epoch };
   return html`
     <div class="row">
       <h1>Overview</h1>
       <small class="grow">${range.isLive ? 'Live' : `Not live: ${dateTime(closeOf(range.from))} to ${dateTime(closeOf(range.to))}`}</small>
-      <${RangeTools} range=${range} oldest=${oldest} />
+      <${RangeTools} range=${range} oldest=${oldest} onChange=${adjust} />
     </div>
     <${Failure} error=${change.error} />
     <div class="overview">
@@ -121,11 +95,11 @@ export function OverviewPage({ me, status, queries, recent, params }) {
     <div class="row">
       <div class="legend grow">
         <span><i class="swatch bounds" />where the true sum of the layers lies</span><span><i class="swatch lacking" />lacks switches</span><span><i class="swatch degraded" />degraded</span>
-        <span>Top keys are means over 30 s. A long range shows evenly spaced answers, and can miss a short peak.</span>
+        <span>A long range shows the means of steps of a minute or more, and then the newest answers.</span>
       </div>
       ${isAdministrator(me) && html`
         <${FormButton} label="Turn off" title="Turn the overview off?" danger small onSubmit=${turnOff}>
-          <p>Its queries are cancelled, with any alert rules on them. Turned on again, its plots begin anew.</p>
+          <p>Its queries are cancelled, with any alert rules on them. Their series stay readable through the API. Turned on again, its plots begin anew.</p>
         <//>
       `}
     </div>

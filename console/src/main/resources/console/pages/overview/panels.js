@@ -1,27 +1,31 @@
 // One card of the overview: a total over time, or the largest keys of one kind.
-import { epochTime, keyLabel, keyText, scaled } from '../../format.js';
+import { clock, dateTime, epochTime, keyLabel, keyText, scaled } from '../../format.js';
 import { currentOf, dueEpoch } from '../../link/live.js';
 import { Badge, Card, Empty, Failure } from '../../parts/basics.js';
 import { href } from '../../route.js';
 import { html, useMemo, useRef, useState } from '../../view.js';
 import { FollowUpButton } from '../follow-up.js';
 import { LAYERS, StackedPlot } from './plot.js';
-import { largestKeys, useSeries, valueAt } from './series.js';
+import { largestKeys, stepOf, useSeries, valueAt } from './series.js';
 
 const TOTAL = '[]';
 const TOTAL_LAYERS = [{ key: TOTAL, slot: 'total' }];
-/** A total's answers are small, and no window smooths them, so it gets more points. */
-const MOST_POINTS = { total: 720, top: 240 };
+/** A longer range is read from the series. A total's answers are small, so more of them are shown. */
+const MOST_ANSWERS = { total: 720, top: 60 };
+
+const unitOf = (saved) => (saved.query.measure === 'bytes' ? 'bps' : 'pps');
+/** A step of a series is named by its start, with its date unless that is within the last 12 hours. */
+const timeOf = ({ epoch, startMs }) => (!startMs ? epochTime(epoch) : Date.now() - startMs < 43_200_000 ? clock(startMs).slice(0, 5) : dateTime(startMs).slice(5, 16));
 
 /** The series, and the point that the figures are for: the one under the pointer, or else the last with all of its switches due. */
-function usePanel({ saved, recent, range }, mostPoints) {
-  const step = Math.ceil((range.to - range.from) / mostPoints);
+function usePanel({ saved, recent, range }, mostAnswers) {
+  const step = stepOf(range, mostAnswers);
   const newest = recent.at(-1);
   const series = useSeries(saved, { ...range, step }, newest?.epoch);
   const [hovered, onHover] = useState(null);
   const current = range.isLive ? (currentOf(saved.id, recent)?.epoch ?? Infinity) : Infinity;
   const point = series.points.find(({ epoch }) => epoch === hovered) ?? series.points.findLast(({ epoch }) => epoch <= current);
-  const overdue = range.isLive && series.loaded && Math.max(newest?.epoch ?? 0, saved.first_epoch - 1, series.points.at(-1)?.epoch ?? 0) < dueEpoch() - 1;
+  const overdue = range.isLive && saved.state === 'standing' && series.loaded && Math.max(newest?.epoch ?? 0, saved.first_epoch - 1, series.points.at(-1)?.epoch ?? 0) < dueEpoch() - 1;
   return { ...series, point, onHover, overdue };
 }
 
@@ -38,7 +42,7 @@ function Frame({ title, saved, panel: { point, overdue, error, loaded }, childre
     <${Card} title=${title} aside=${aside} flush>
       ${error && html`<div class="padded"><${Failure} error=${error} /></div>`}
       ${point ? children : html`
-        <${Empty} title=${isNew ? 'Waiting for its first answer' : loaded ? 'No answer in this range' : 'Reading…'}>
+        <${Empty} title=${isNew ? 'Waiting for its first answer' : loaded ? 'Nothing in this range' : 'Reading…'}>
           ${isNew && `Its first epoch closes at ${epochTime(saved.first_epoch)}.`}
         <//>
       `}
@@ -52,8 +56,8 @@ const estimateOf = ({ estimate, upper }, unit) => (estimate === null ? `≤ ${sc
 
 export function TotalPanel(props) {
   const { title, saved, range, onZoom } = props;
-  const panel = usePanel(props, MOST_POINTS.total);
-  const unit = saved.query.measure === 'bytes' ? 'bps' : 'pps';
+  const panel = usePanel(props, MOST_ANSWERS.total);
+  const unit = unitOf(saved);
   const value = panel.point && valueAt(panel.point, TOTAL);
   const peak = Math.max(0, ...panel.points.map((point) => valueAt(point, TOTAL).estimate));
   return html`
@@ -61,7 +65,7 @@ export function TotalPanel(props) {
       ${value && html`
         <div class="headline">
           <strong>${estimateOf(value, unit)}</strong>
-          <small class="grow">at ${epochTime(panel.point.epoch)}${value.estimate !== null && `, ${boundsOf(value, unit)}`}</small>
+          <small class="grow">at ${timeOf(panel.point)}${value.estimate !== null && `, ${boundsOf(value, unit)}`}</small>
           ${peak > 0 && html`<small>highest shown <b>${scaled(peak, unit)}</b></small>`}
         </div>
         <${StackedPlot} ...${panel} layers=${TOTAL_LAYERS} range=${range} unit=${unit} height=${140} label=${title} onZoom=${onZoom} />
@@ -85,14 +89,15 @@ function useLayers(points) {
 
 function Row({ row, point, range, saved, me, queries }) {
   const key = keyText(JSON.parse(row.key));
+  const unit = unitOf(saved);
   const value = valueAt(point, row.key);
   const label = keyLabel(key, saved.query.key);
   return html`
     <tr onClick=${(event) => event.currentTarget.querySelector('button').click()}>
       <td class="clipped" title=${label}><i class="swatch" style=${{ background: `var(--layer-${row.slot})` }} /><bdi class="mono">${label}</bdi></td>
-      <td class="number">${value.estimate === null ? html`<span class="muted">${estimateOf(value, 'bps')}</span>` : html`<b>${estimateOf(value, 'bps')}</b>`}</td>
-      <td class="number muted bounds">${value.estimate === null ? 'not listed' : boundsOf(value, 'bps')}</td>
-      <td class="number mean" title=${boundsOf(row, 'bps')}>${row.alwaysListed ? scaled(row.mean, 'bps') : `≥ ${scaled(row.lower, 'bps')}`}</td>
+      <td class="number">${value.estimate === null ? html`<span class="muted">${estimateOf(value, unit)}</span>` : html`<b>${estimateOf(value, unit)}</b>`}</td>
+      <td class="number muted bounds">${value.estimate === null ? 'not listed' : boundsOf(value, unit)}</td>
+      <td class="number mean" title=${boundsOf(row, unit)}>${row.alwaysListed ? scaled(row.mean, unit) : `≥ ${scaled(row.lower, unit)}`}</td>
       <td class="actions"><${FollowUpButton} parent=${saved} keyText=${key} pastEpoch=${range.isLive ? null : point.epoch} me=${me} queries=${queries} /></td>
     </tr>
   `;
@@ -100,18 +105,19 @@ function Row({ row, point, range, saved, me, queries }) {
 
 export function TopPanel(props) {
   const { title, heading, saved, range, onZoom } = props;
-  const panel = usePanel(props, MOST_POINTS.top);
+  const panel = usePanel(props, MOST_ANSWERS.top);
   const { point } = panel;
+  const unit = unitOf(saved);
   const layers = useLayers(panel.points);
   return html`
     <${Frame} title=${title} saved=${saved} panel=${panel}>
       ${point && (layers.length ? html`
-        <${StackedPlot} ...${panel} layers=${layers} range=${range} unit="bps" height=${170} label=${title} onZoom=${onZoom} />
+        <${StackedPlot} ...${panel} layers=${layers} range=${range} unit=${unit} height=${170} label=${title} onZoom=${onZoom} />
         <table class="largest">
-          <thead><tr><th>${heading}</th><th class="number">At ${epochTime(point.epoch)}</th><th class="number bounds">True value in</th><th class="number mean">Mean</th><th class="actions" /></tr></thead>
+          <thead><tr><th>${heading}</th><th class="number">At ${timeOf(point)}</th><th class="number bounds">True value in</th><th class="number mean">Mean</th><th class="actions" /></tr></thead>
           <tbody>${layers.map((row) => html`<${Row} key=${row.key} ...${props} row=${row} point=${point} />`)}</tbody>
         </table>
-      ` : html`<${Empty} title="None stands out">At ${epochTime(point.epoch)}, none was above ${scaled(point.unlisted, 'bps')}.<//>`)}
+      ` : html`<${Empty} title="None stands out">At ${timeOf(point)}, none was above ${scaled(point.unlisted, unit)}.<//>`)}
     <//>
   `;
 }

@@ -11,8 +11,9 @@ const secondsOf = (epoch) => closeOf(epoch) / 1000;
 const epochAt = (seconds) => Math.round((1000 * seconds) / EPOCH_MS) - 1;
 
 /** The times, the sum's upper and lower ends, and the layers from the top down. A time without an answer is a gap. */
-function dataOf({ points, step, layers }) {
-  const columns = points.flatMap((point, i) => (point.epoch - points[i - 1]?.epoch > step ? [{ epoch: point.epoch - step }, point] : [point]));
+function dataOf({ points, layers }) {
+  const follows = (point, before) => !before || point.epoch - before.epoch <= Math.max(point.span, before.span);
+  const columns = points.flatMap((point, i) => (follows(point, points[i - 1]) ? [point] : [{ epoch: point.epoch - point.span }, point]));
   const sums = (count, end) =>
     columns.map((point) => {
       const sum = point.keys && count <= layers.length ? layers.slice(0, count).reduce((all, { key }) => all + (valueAt(point, key)[end] ?? 0), 0) : null;
@@ -27,14 +28,14 @@ function dataOf({ points, step, layers }) {
 }
 
 /** Behind the layers: times that lack switches or are degraded, so that a dip there is not taken for the traffic's. */
-function shade(plot, { points, step }) {
+function shade(plot, { points }) {
   const { ctx, bbox } = plot;
   const x = (epoch) => Math.max(bbox.left, Math.min(bbox.left + bbox.width, Math.round(plot.valToPos(secondsOf(epoch), 'x', true))));
   ctx.save();
-  for (const { epoch, lacksSwitches, degradedBecause } of points) {
+  for (const { epoch, span, lacksSwitches, degradedBecause } of points) {
     if (!lacksSwitches && !degradedBecause) continue;
     ctx.fillStyle = colour(degradedBecause ? 'bad-soft' : 'warn-soft');
-    ctx.fillRect(x(epoch - step / 2), bbox.top, x(epoch + step / 2) - x(epoch - step / 2), bbox.height);
+    ctx.fillRect(x(epoch - span / 2), bbox.top, x(epoch + span / 2) - x(epoch - span / 2), bbox.height);
   }
   ctx.restore();
 }
@@ -108,7 +109,7 @@ function drawBand(plot) {
 
 /** @param layers from the bottom up, each a key and the slot of its colour */
 export function StackedPlot(props) {
-  const { points, step, layers, range, height, label } = props;
+  const { points, layers, range, height, label } = props;
   const [frame, plot, latest] = [useRef(), useRef(), useRef()];
   const width = useWidth(frame);
   const look = theme.use();
@@ -118,6 +119,6 @@ export function StackedPlot(props) {
     return () => plot.current.destroy();
   }, [look]);
   useLayoutEffect(() => plot.current.setSize({ width: width || 300, height }), [width, look]);
-  useLayoutEffect(() => plot.current.setData(dataOf(props)), [points, step, layers, range.from, range.to]);
+  useLayoutEffect(() => plot.current.setData(dataOf(props)), [points, layers, range.from, range.to]);
   return html`<div class="stacked-plot" ref=${frame} role="img" aria-label=${label} />`;
 }

@@ -49,9 +49,13 @@ function rowOf(listed, answer, { query, text }, units) {
 export function download(answer, keys, version, units) {
   const rows = keys.map((listed) => rowOf(listed, answer, version, units));
   const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((row) => `${row.map(cell).join(',')}\r\n`);
+  save(new Blob(lines, { type: 'text/csv' }), `${answer.query}-${answer.epoch}-${answer.revision}${keys.length < answer.keys.length ? `-${keys.length}-of-${answer.keys.length}-keys` : ''}.csv`);
+}
+
+export function save(blob, name) {
   const link = document.createElement('a');
-  link.href = URL.createObjectURL(new Blob(lines, { type: 'text/csv' }));
-  link.download = `${answer.query}-${answer.epoch}-${answer.revision}${keys.length < answer.keys.length ? `-${keys.length}-of-${answer.keys.length}-keys` : ''}.csv`;
+  link.href = URL.createObjectURL(blob);
+  link.download = name;
   link.click();
   URL.revokeObjectURL(link.href);
 }

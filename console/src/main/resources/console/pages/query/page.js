@@ -16,6 +16,7 @@ import { useHistory } from './history.js';
 import { KeyHistory } from './key-history.js';
 import { Keys } from './keys.js';
 import { RecentKeys } from './recent-keys.js';
+import { Series } from './series.js';
 import { Timeline } from './timeline.js';
 
 const SPANS = [[60, '5 min'], [180, '15 min'], [720, '1 hour']];
@@ -137,7 +138,7 @@ function Answers({ saved, me, queries, recent, oldestKept, sites, catchingUp, pa
           <button aria-pressed=${pinned === null} onClick=${() => pick(null)}>${saved.state === 'standing' ? 'Live' : 'Last'}</button>
         </div>
         <${FormButton} label="Go to a time" confirm="Go" onSubmit=${async ({ time }) => pick(Math.ceil(new Date(time) / EPOCH_MS) - 1)}>
-          <${Field} label="Time, in this browser's zone" hint="Answers are kept from ${dateTime(closeOf(oldest))} on. Prometheus can keep older ones.">
+          <${Field} label="Time, in this browser's zone" hint="Answers are kept from ${dateTime(closeOf(oldest))} on. A sum with KEEP has a series of older ones.">
             <input name="time" type="datetime-local" step="1" required defaultValue=${localTime(pinned ?? oldest)} min=${localTime(oldest)} max=${localTime(due + 1)} />
           <//>
         <//>
@@ -185,5 +186,6 @@ export function QueryPage({ id, me, status, queries, recent, catchingUp, params 
     ${saved.state === 'standing' && html`<${LowEnvelope} envelope=${saved.envelope} />`}
     ${saved.state === 'standing' && JSON.stringify(saved.query.filter ?? {}).includes('@') && html`<${LabelWarnings} key=${saved.version} id=${id} />`}
     <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} sites=${status.sites} catchingUp=${catchingUp} params=${params} />
+    ${saved.query.keep_days && html`<${Series} key=${id} saved=${saved} recent=${recent.get(id) ?? NOTHING} oldestAnswer=${status.oldest_epoch} me=${me} queries=${queries} />`}
   `;
 }

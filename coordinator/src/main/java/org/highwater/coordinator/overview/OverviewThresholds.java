@@ -27,7 +27,7 @@ public final class OverviewThresholds {
   /** A look takes some hundred assessments, so only one epoch in so many has one. */
   public static final int EVERY_EPOCHS = 3;
 
-  /** A lower threshold restarts a window, so smaller changes than by this factor are let be. */
+  /** Each edit goes to every switch, so smaller changes than by this factor are let be. */
   private static final double FAR_FACTOR = 3;
 
   private OverviewThresholds() {}

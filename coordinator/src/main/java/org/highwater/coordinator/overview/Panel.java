@@ -14,8 +14,8 @@ import org.highwater.state.model.StoredQuery;
  * the overview's. So the overview has no state of its own: it is on while any of them stands.
  */
 public enum Panel {
-  BITS("SELECT SUM(bytes) WITHIN 0.5"),
-  PACKETS("SELECT SUM(packets) WITHIN 0.5"),
+  BITS("SELECT SUM(bytes) WITHIN 0.5 KEEP 400d"),
+  PACKETS("SELECT SUM(packets) WITHIN 0.5 KEEP 400d"),
   DESTINATIONS(top("dst_ip/24")),
   SOURCES(top("src_ip/16")),
   /** Most bytes are in replies, which come from a service's port. */
@@ -30,11 +30,11 @@ public enum Panel {
   }
 
   /**
-   * The window and the wide epsilon let routers' samples show far smaller keys than 5 s at 25%
-   * would. The window is full within a minute. journal/overview.md has the figures.
+   * The wide epsilon lets routers' samples show smaller keys than 25% would, and the series shows
+   * smaller ones still. journal/overview.md has the figures.
    */
   private static String top(String key) {
-    return "SELECT " + key + " BY SUM(bytes) OVER 30s WITHIN 0.5 LIMIT 12";
+    return "SELECT " + key + " BY SUM(bytes) WITHIN 0.5 LIMIT 12 KEEP 400d";
   }
 
   /** Its name in the API. */

@@ -8,13 +8,19 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
+import org.highwater.client.SeriesRange;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.history.Point;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.system.operators.Run;
@@ -39,6 +45,7 @@ class ConsoleOverviewIT extends ConsoleLab {
     browser.awaitText(".largest", "<b>Acme</b>");
     browser.screenshotsAtBothWidths("overview");
     assertThatItsAnswersAreOkAndTrue();
+    assertThatItsSeriesArePlotted();
 
     browser.go("?from=1&to=100");
     browser.awaitText("main", "Not live");
@@ -58,6 +65,40 @@ class ConsoleOverviewIT extends ConsoleLab {
     assertThat(Run.on(cluster, "overview").ok().out()).contains("is off");
     signInAs("ana");
     browser.awaitText("main", "An administrator can turn it on");
+  }
+
+  /** Half a day is too long for answers, so its rows can come only from the series. */
+  private void assertThatItsSeriesArePlotted() {
+    JsonNode destinations = client.call(Request.get("/v1/overview")).at("/panels/2");
+    SavedQuery kept = client.query(destinations.path("id").asText());
+    Instant first = Instant.ofEpochMilli(Epochs.startMs(kept.firstEpoch()));
+    SeriesRange range =
+        new SeriesRange(first.minusSeconds(60), first.plusSeconds(60), Duration.ofMinutes(1));
+    List<Point> points = client.series(kept.id(), range);
+    for (int left = 180; points.isEmpty() && left > 0; left--) {
+      LockSupport.parkNanos(1_000_000_000);
+      points = client.series(kept.id(), range);
+    }
+    assertThat(points.getFirst().keys()).anyMatch(key -> key.key().contains(VICTIM));
+    long lastEpoch = Epochs.at(points.getFirst().startMs()) + 11;
+    browser.go("?from=" + (lastEpoch - 1_000) + "&to=" + lastEpoch);
+    browser.awaitText("main", "Not live");
+    browser.await(
+        "the first minute's mean",
+        () ->
+            browser.texts(".largest th").stream()
+                    .filter(text -> text.matches("(?i)At \\d\\d:\\d\\d"))
+                    .count()
+                >= 4);
+    browser.awaitText(".largest", VICTIM);
+
+    client.cancel(kept.id());
+    browser.go("queries/" + kept.id());
+    browser.awaitText("main", "Series, kept for 400 days");
+    browser.awaitText(".series .largest", VICTIM);
+    browser.awaitText(".series", "95th percentile");
+    browser.screenshotsAtBothWidths("series");
+    client.call(Request.put("/v1/overview", null));
   }
 
   private void assertThatItsAnswersAreOkAndTrue() {

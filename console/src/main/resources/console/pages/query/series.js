@@ -1,0 +1,59 @@
+// A kept query's series over any range of time, with each key's 95th percentile.
+import { EPOCH_MS, counted, keyLabel, keyText, unitsOf } from '../../format.js';
+import { ask, coordinator } from '../../link/api.js';
+import { useChange, useRead } from '../../link/hooks.js';
+import { dueEpoch } from '../../link/live.js';
+import { Card, Empty, Failure } from '../../parts/basics.js';
+import { html, useState } from '../../view.js';
+import { TopPanel, TotalPanel } from '../overview/panels.js';
+import { RangeTools, fixedRange, rangeOf } from '../overview/range.js';
+import { finestStep, oldestKeptBy } from '../overview/series.js';
+import { save } from './csv.js';
+
+const SHOWN_KEYS = 20;
+/** Transit is billed by the 95th percentile of five-minute sums. */
+const BILLING_EPOCHS = 60;
+
+function Percentiles({ saved, range }) {
+  const step = Math.max(BILLING_EPOCHS, finestStep(range.from));
+  const seconds = (step * EPOCH_MS) / 1000;
+  // On whole steps, so that a live range is read again only once a step.
+  const [from, to] = [Math.ceil(Math.max(range.from, oldestKeptBy(saved)) / step) * step, Math.floor(range.to / step) * step];
+  const path = (what) => `/v1/queries/${saved.id}/${what}?from_ms=${from * EPOCH_MS}&to_ms=${Math.max(from, to) * EPOCH_MS}&step_seconds=${seconds}`;
+  const { data, error } = useRead(`${path('percentile')}&p=95&top=${SHOWN_KEYS}`, range.isLive ? 60_000 : undefined);
+  const download = useChange();
+  const button = (what, label) => {
+    const fetchIt = async () => save(await (await ask(coordinator(), `${path(what)}&format=csv`, {})).blob(), `${saved.id}-${what}.csv`);
+    return html`<button class="small" disabled=${download.busy} onClick=${() => download.run(fetchIt)}>${label}</button>`;
+  };
+  const { amount, span } = unitsOf({ ...saved.query, window_seconds: seconds });
+  return html`
+    <${Card} title="95th percentile" aside=${html`${button('series', 'Series as CSV')} ${button('percentile', 'Percentiles as CSV')}`} flush>
+      ${(error ?? download.error) && html`<div class="padded"><${Failure} error=${error ?? download.error} /></div>`}
+      ${!error && (data?.keys.length ? html`
+        <table class="percentiles">
+          <thead><tr><th>Key</th><th class="number">At least</th><th class="number">At most</th></tr></thead>
+          <tbody>${data.keys.map(({ key, lower, upper }) => html`
+            <tr><td class="clipped"><bdi class="mono">${keyLabel(keyText(key), saved.query.key)}</bdi></td><td class="number">${amount(lower)}</td><td class="number">${amount(upper)}</td></tr>
+          `)}</tbody>
+        </table>
+        <small class="padded">Over ${counted(data.points, 'step')} of ${span}, with ${counted(data.gaps, 'missing report')}. The CSV has every key.</small>
+      ` : html`<${Empty} title=${data ? 'No whole step in this range' : 'Reading…'}>${data && `Each step has ${span}, and appears about a minute after its end.`}<//>`)}
+    <//>
+  `;
+}
+
+export function Series({ saved, recent, oldestAnswer, me, queries }) {
+  const [params, setParams] = useState({});
+  const newest = Math.min(dueEpoch(), saved.last_epoch ?? Infinity);
+  const oldest = oldestKeptBy(saved);
+  const range = { ...rangeOf(params, oldest, newest, '17280'), oldestAnswer };
+  const Panel = saved.query.key.length ? TopPanel : TotalPanel;
+  return html`
+    <div class="row"><h2 class="grow">Series, kept for ${counted(saved.query.keep_days, 'day')}</h2><${RangeTools} range=${range} oldest=${oldest} onChange=${setParams} /></div>
+    <div class="overview series">
+      <${Panel} title="Over time" heading="Key" saved=${saved} recent=${recent} range=${range} onZoom=${(from, to) => setParams(fixedRange(from, to))} me=${me} queries=${queries} />
+      <${Percentiles} saved=${saved} range=${range} />
+    </div>
+  `;
+}
