@@ -45,3 +45,7 @@ When the traffic fell to 33 Gbps, the leader lowered four thresholds from 3 Gbps
 A lower threshold restarts a window, so the smaller keys were unlisted for up to 30 s, which the plot shows as a wider band.
 
 It added 1,029 lines of product code, about two fifths of them the page, and removed 24.
+
+## Later
+
+The queries became kept ones, without windows, and the page now reads their series for any range that is too long for answers. [The entry on series](history.md#what-the-overview-lost) says what that cost.

@@ -16,6 +16,7 @@ import javax.net.ssl.SSLContext;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.history.Percentile;
 import org.highwater.core.history.Point;
+import org.highwater.core.history.SeriesRange;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.json.SeriesJson;
@@ -187,7 +188,7 @@ public final class HighwaterClient implements AutoCloseable {
 
   /** The same as the API gives it. */
   public JsonNode seriesJson(String id, SeriesRange range) {
-    return readSeries(queryPath(id) + "/series" + range.parameters());
+    return readSeries(queryPath(id) + "/series" + parametersOf(range));
   }
 
   /**
@@ -202,7 +203,18 @@ public final class HighwaterClient implements AutoCloseable {
   /** The same as the API gives it. */
   public JsonNode percentileJson(String id, SeriesRange range, BigDecimal percent) {
     return readSeries(
-        queryPath(id) + "/percentile" + range.parameters() + "&p=" + percent.toPlainString());
+        queryPath(id) + "/percentile" + parametersOf(range) + "&p=" + percent.toPlainString());
+  }
+
+  private static String parametersOf(SeriesRange range) {
+    return "?from_ms="
+        + range.from().toEpochMilli()
+        + "&to_ms="
+        + range.to().toEpochMilli()
+        + "&step_seconds="
+        + range.step().toSeconds()
+        + (range.top() == 0 ? "" : "&top=" + range.top())
+        + (range.key() == null ? "" : "&key=" + Request.escape(range.key()));
   }
 
   private JsonNode readSeries(String path) {

@@ -32,6 +32,7 @@ import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,12 @@ final class AdmissionCheck {
 
   /** A query of unseen traffic is assessed again if more than these are saved ahead of it. */
   private static final int MAX_OVERTAKING = 1_024;
+
+  /** A threshold that samples support has some hundreds of them, so this leaves less than one. */
+  private static final double EXACT_EPSILON_PART = 0.001;
+
+  /** The most of any budget that exact labels may take. It is room for some thousands. */
+  private static final double EXACT_LABELS_PART = 0.15;
 
   /**
    * What the version that an edit replaces was promised, or a follow-up's part of the room that is
@@ -155,8 +162,10 @@ final class AdmissionCheck {
     envelope =
         given != null
             ? given.envelope()
-            : inputs.leaveRoom(
-                query, matching, CpuCost.chooseSampling(query, estimatedEnvelope(), matching));
+            : withExactLabels(
+                inputs.leaveRoom(
+                    query, matching, CpuCost.chooseSampling(query, estimatedEnvelope(), matching)),
+                places);
     double growth = matching.growthWithin(envelope);
     alone = model.of(query, envelope, matching, growth, snapshot.growth, enrolled, places);
     SwitchLoads joined = shared == null ? alone : addedBySharing(shared, growth, places);
@@ -166,6 +175,35 @@ final class AdmissionCheck {
     forEveryRecord = like != null ? like.forEveryRecord : standing.addedForEveryRecord(query);
     added.add(forEveryRecord, 1);
     free = new FreeCapacity(standing, limits, query.measure().isDistinct(), added);
+  }
+
+  /**
+   * Samples force a high threshold on an epoch, but minutes of them resolve far smaller labels. So
+   * for a series of labels, switches count every sample, if that is cheap and there is ample room.
+   */
+  private Envelope withExactLabels(Envelope usual, int[] places) {
+    if (!query.isKept()
+        || !usual.leavesRoomForSampling()
+        || !matching.seen
+        || !query.key().stream().allMatch(KeyPart::isLabel)) {
+      return usual;
+    }
+    Envelope exact = usual.withEpsilonPart(EXACT_EPSILON_PART);
+    Cost cost =
+        model
+            .of(
+                query,
+                exact,
+                matching,
+                matching.growthWithin(exact),
+                standing.snapshot.growth,
+                standing.plan.switches(),
+                places)
+            .highest();
+    return cost.shareOf(limits::of) <= EXACT_LABELS_PART
+            && cost.plus(standing.held.all().highest()).shareOf(limits::of) <= 0.5
+        ? exact
+        : usual;
   }
 
   /**

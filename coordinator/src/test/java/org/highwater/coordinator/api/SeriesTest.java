@@ -92,11 +92,14 @@ class SeriesTest extends TwoNodes {
         node.publish(List.of(answer(number, version, epoch, 1, "0-14", trafficIn(epoch))));
       }
       node.periodicCommands.run();
-      for (Optional<Command.Builder> due;
-          (due = RollUps.due(node.backend.state(), runIds::nextLong)).isPresent(); ) {
+      for (Optional<Command.Builder> due = due(node); due.isPresent(); due = due(node)) {
         node.log().append(due.get().build().toByteArray(), Duration.ZERO).join();
       }
     }
+  }
+
+  private Optional<Command.Builder> due(Node node) {
+    return RollUps.due(node.backend.state(), runIds::nextLong);
   }
 
   private static Answer answer(

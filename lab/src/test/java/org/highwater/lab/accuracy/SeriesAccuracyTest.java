@@ -20,8 +20,6 @@ import org.highwater.lab.accuracy.Pipeline.Row;
 import org.highwater.lab.oracle.SeriesRules;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five minutes of 2,000 customers, on real meters and merges, rolled up as the leader does. */
 @Tag("slow")
@@ -61,7 +59,6 @@ class SeriesAccuracyTest {
                 key -> Math.max(key.upper() / trueSum(key) - 1, 1 - key.lower() / trueSum(key)))
             .max()
             .orElseThrow();
-    System.out.printf("%d customers, and the furthest end is %.4f off%n", large.size(), worst);
     assertThat(large).hasSizeGreaterThan(750);
     assertThat(worst).isLessThan(0.01);
   }
@@ -70,11 +67,10 @@ class SeriesAccuracyTest {
    * Sampling alone forces 6.1 standard deviations to each side, for 2,000 intervals that all hold
    * but for a chance of one in a million.
    */
-  @ParameterizedTest
-  @ValueSource(doubles = {0.25, 0.03, 0.001})
-  void onSamplesAnIntervalIsLittleWiderThanTheSamplingForces(double part) {
+  @Test
+  void onSamplesAnIntervalIsLittleWiderThanTheSamplingForces() {
     int rate = 4_096;
-    WindowRun run = run("10 Gbps WITHIN 50%", new Envelope(2e12, 2e12).withEpsilonPart(part));
+    WindowRun run = run("10 Gbps WITHIN 50%", new Envelope(2e12, 2e12).withEpsilonPart(0.001));
     run.seeOnlySamplesOfOneIn(rate);
     IntToDoubleFunction meanSamples = label -> 8_000.0 / (label + 1);
     for (int epoch = 0; epoch < EPOCHS; epoch++) {
@@ -90,20 +86,14 @@ class SeriesAccuracyTest {
       exact.put(run.play(samples).epoch(), sums);
     }
     Point point = rolledUp(run);
-    double worst = 0;
+    assertThat(point.keys()).hasSize(LABELS);
     for (ListedKey key : point.keys()) {
-      int label = Integer.parseInt(key.key().getFirst().toString().substring(1));
-      double forced = 2 * 6.1 * Math.sqrt(trueSum(key) * rate * PACKET_BYTES);
-      double times = (key.upper() - key.lower()) / forced;
-      if (Integer.bitCount(label + 1) == 1) {
-        System.out.printf("customer %d: %.2f times what is forced%n", label + 1, times);
-      }
-      worst = Math.max(worst, times);
+      double samples = trueSum(key) / rate / PACKET_BYTES;
+      double forced = 2 * 6.1 * Math.sqrt(samples) * rate * PACKET_BYTES;
+      assertThat((key.upper() - key.lower()) / forced)
+          .as("%s, of %.0f samples", key, samples)
+          .isLessThan(samples >= 3_000 ? 1.3 : 1.5);
     }
-    System.out.printf(
-        "%d listed, worst %.2f, unlisted %.3g%n",
-        point.keys().size(), worst, point.unlistedUpper());
-    assertThat(point.keys()).isNotEmpty();
   }
 
   /** Packets until the next sample, for independent samples of one in so many. */

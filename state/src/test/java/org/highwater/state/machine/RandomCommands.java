@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.highwater.core.history.Resolution;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.PrefixList;
@@ -45,6 +46,7 @@ import org.highwater.state.message.SavedList;
 import org.highwater.state.message.SavedMember;
 import org.highwater.state.message.SavedSeries;
 import org.highwater.state.message.SentAlert;
+import org.highwater.state.message.SeriesRun;
 import org.highwater.state.message.StoredStep;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.SubmitBatch;
@@ -132,7 +134,7 @@ final class RandomCommands {
               RollUp.newBuilder().addMinutes(RolledMinute.newBuilder().setQuery(number)));
       case RESTORE_SERIES ->
           command.setRestoreSeries(
-              HistoryPage.newBuilder().addSeries(SavedSeries.newBuilder().setQuery(number)));
+              HistoryPage.newBuilder().addSeries(series(random.nextBoolean() ? 0 : number)));
       case RESTORE_STEPS ->
           command.setRestoreSteps(
               HistoryPage.newBuilder().addSteps(StoredStep.getDefaultInstance()));
@@ -250,6 +252,16 @@ final class RandomCommands {
     String json = QueryJson.write(QueryText.parse(text).withName(nameOrNone())).toString();
     return replica.submission(random.nextBoolean() ? "" : small(), 1_000).getSubmit().toBuilder()
         .setQueryJson(ByteString.copyFromUtf8(json));
+  }
+
+  /** Of a query that is forgotten, if its number is 0. */
+  private SavedSeries.Builder series(long number) {
+    String shape = "SELECT proto HAVING SUM(bytes) > 1 WITHIN 0.5 DELTA 0.5 KEEP 1d";
+    long minute = state.answers().finalizedBelowEpoch() / Resolution.EPOCHS_A_MINUTE;
+    return SavedSeries.newBuilder()
+        .setQuery(number)
+        .setShape(ByteString.copyFromUtf8(QueryJson.write(QueryText.parse(shape)).toString()))
+        .addRuns(SeriesRun.newBuilder().setId(1).setFirstMinute(minute - 9).setEndMinute(minute));
   }
 
   private Token.Builder token() {

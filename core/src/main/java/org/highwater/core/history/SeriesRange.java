@@ -1,4 +1,4 @@
-package org.highwater.client;
+package org.highwater.core.history;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -15,16 +15,5 @@ public record SeriesRange(Instant from, Instant to, Duration step, int top, @Nul
   /** With all keys. */
   public SeriesRange(Instant from, Instant to, Duration step) {
     this(from, to, step, 0, null);
-  }
-
-  String parameters() {
-    return "?from_ms="
-        + from.toEpochMilli()
-        + "&to_ms="
-        + to.toEpochMilli()
-        + "&step_seconds="
-        + step.toSeconds()
-        + (top == 0 ? "" : "&top=" + top)
-        + (key == null ? "" : "&key=" + Request.escape(key));
   }
 }
