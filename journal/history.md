@@ -1,0 +1,50 @@
+# Series
+
+## The problem
+
+Answers were gone after an hour, so "what happened at 03:10?" and a customer's 95th percentile had no answer. Scraping answers into Prometheus adds up intervals, so errors never cancel, and a key below the threshold is never seen at all.
+
+## The design
+
+A kept query is a window of one epoch, so the merge, revisions and the log treat its panes as they already did. The leader adds finished minutes up, and the log carries each step once. Coordinators keep steps in plain files.
+
+| question | choice | what lost, and why (by reasoning, unless a run is named) |
+| --- | --- | --- |
+| Who adds panes up? | The leader, off the log's thread. | The state machine would hold answers up while it worked, and its logarithms could differ in the last bit between processors. |
+| Where do steps live? | In files outside snapshots. | In the store, 10 GB would be in every snapshot that is sent, and be read at each start before the node could vote. |
+| Which store? | Files that are only appended to. | A second RocksDB brings write stalls and compactions, and one bad block can cost the whole database. |
+| How does a node know what it lacks? | Names follow from the first and last minute of a run. | A list of files in the state has 9,600 entries for each query if files are hourly. |
+| What holds a step between the log and its file? | Memory, which a snapshot includes. | My first design kept two hours of steps in the store, and dropped them once a majority had confirmed its files. It needed a protocol of its own, and gave no more safety. |
+| What does a step store? | Intervals. | Observations would need the bounds, and every version of the query, at each read for 400 days. The cost is that errors cancel only within 1, 5 or 60 minutes. |
+| What is an hour made from? | Pooled steps that the store keeps for that hour. | From the leader's files, a leader with a new disk could not roll up. |
+| Which δ? | The query's, for each stored step. | The sum of the epochs' is allowed, and takes about a tenth off a width. But a month's percentile would then have a δ of 0.5. |
+| A run that ends inside an hour? | Its last minutes and five-minute steps are kept as long as hours are. | Partial steps would need a last roll-up, which a backup or a lost cluster never gets. |
+| Backups? | Pages in a second file, restored through the log. | The backup is one document, of bounded size. |
+
+## Accuracy
+
+`SeriesAccuracyTest` runs five minutes of 2,000 uneven customers through real meters and merges, on four switches.
+
+Unsampled, the furthest end of any interval of the 799 customers over 10 Mbps was 1.42% off with `> 10 Mbps WITHIN 5%`, and 0.53% with `WITHIN 2%`. The switches' slack decides that, and slack does not cancel.
+Floors cost a steady customer nothing, since only the panes that lack a key add theirs to its upper end.
+
+On samples of 1 in 4,096 I expected the sampling to decide the width, and was wrong. Samples force a high threshold on one epoch, and the switches' slack and the floor follow that threshold.
+The table has each width as a multiple of 6.1 standard deviations to each side, which is what 2,000 intervals need at δ = 10⁻⁶. The query is `> 10 Gbps WITHIN 50%`, and customer n has 480,000/n samples.
+
+| part of ε for counting | listed | customer 1 | 16 | 128 | 1,024 | worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.25 | 164 | 1.35 | 2.11 | 6.57 | not listed | 9.20 |
+| 0.03 | 1,811 | 1.15 | 1.28 | 1.56 | 3.15 | 4.48 |
+| **0.001** | 2,000 | 1.12 | 1.17 | 1.27 | 1.40 | 1.48 |
+
+So admission now has a kept query of labels count every sample, where that is cheap: 2,064 counters for 2,048 labels. The target of 1.3 is met from about 1,000 samples a step on, and missed below that.
+Keys that are not labels still get the first row. I did not measure what picking a tilt for each size of key gains by itself.
+
+## What the overview lost
+
+Its top panels had 30 s windows, which a kept query cannot have. At 33 Gbps of samples, that raises their threshold from 800 Mbps to 4 Gbps ([the figures](overview.md#the-window-and-the-epsilon)), so smaller keys appear only with the first minute's step. At 850 Gbps the threshold is the same.
+Keeping both kinds would have doubled the overview's queries. The page leaves the newest answers out while they list fewer keys than the last step, unless one has doubled.
+
+## Tests
+
+`SeriesThroughFaultsTest` keeps every sum of four simulated scenarios, and holds each point to exact counts on 12 seeds of each. It passed at its first run, as did `SeriesIT` on real processes. The recipe for Grafana has not been tried against a running Grafana.
