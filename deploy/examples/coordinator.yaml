@@ -12,7 +12,7 @@ coordinators:
   - {name: hw3, api: "https://hw3.example.net:8400", log: "hw3.example.net:8401", peer: "hw3.example.net:8402", switches: "hw3.example.net:8403"}
 api: {listen: "0.0.0.0:8400", certificate: hw1.pem, key: hw1.key}
 
-# The longest round trip to a coordinator or a switch, and this machine's link to the other coordinators.
+# The longest round trip to a switch (those between sites are measured), and this machine's link to the other coordinators.
 # network: {round_trip_ms: 40, link_bits_per_second: 2500000000}
 
 # These two are read only when the cluster is formed.

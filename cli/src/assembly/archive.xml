@@ -29,6 +29,7 @@
         <include>journal/**</include>
         <include>deploy/gobgp/*</include>
         <include>deploy/grafana/*</include>
+        <include>deploy/sysctl/*</include>
         <include>deploy/systemd/*</include>
         <include>lab/promises/PROMISES.md</include>
         <include>language/src/main/antlr4/**</include>

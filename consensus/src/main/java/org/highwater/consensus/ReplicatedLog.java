@@ -42,6 +42,9 @@ public interface ReplicatedLog {
   /** If this node leads, asks another to. It returns at once, and may be called often. */
   void yieldLead();
 
+  /** If this node leads, asks that voter to. It returns at once, and may have no effect. */
+  default void handLeadTo(String voter) {}
+
   /**
    * From now on, a leader and its followers may fail to hear each other for so long before this
    * node helps to replace the leader, or steps down as one. With 0, the usual timeouts hold. It

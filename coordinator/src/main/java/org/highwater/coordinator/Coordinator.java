@@ -61,6 +61,7 @@ import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
+import org.highwater.wire.link.KernelSettings;
 import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,12 @@ public final class Coordinator implements AutoCloseable {
 
   public static Coordinator start(CoordinatorConfig config, Clock clock) throws IOException {
     ApiServer.checkAddress(config.api());
+    List<KernelSettings.Setting> lacking = KernelSettings.lacking(KernelSettings.ROOT);
+    if (!lacking.isEmpty() && !config.self().site().equals(Member.DEFAULT_SITE)) {
+      LOG.warn(
+          "Answers across sites will be slow, since the kernel lacks {}. Copy sysctl/60-highwater.conf to /etc/sysctl.d, and run `sysctl --system`",
+          lacking);
+    }
     Coordinator coordinator = new Coordinator(config, clock);
     try {
       coordinator.assemble();

@@ -292,7 +292,7 @@ public final class Uplink implements Connection.Listener {
       return Long.MIN_VALUE;
     }
 
-    int patienceMs = home.congested ? TimeBudget.CONGESTED_SILENCE_MS : TimeBudget.SILENCE_MS;
+    int patienceMs = home.congested ? TimeBudget.CONGESTED_SILENCE_MS : budget.homeSilenceMs();
     return Math.min(sender.waitingSinceMs(), home.expectedMs) + patienceMs;
   }
 

@@ -14,8 +14,12 @@ import org.highwater.wire.message.PeerHeartbeat;
  * keeps its last figure.
  */
 public final class RoundTrips {
+  /** The longest is rounded up to this, so that the timers which follow it seldom change. */
+  private static final int STEP_MS = 10;
+
   private final String name;
   private final Map<String, Map<String, Integer>> byMeasurer = new ConcurrentHashMap<>();
+  private volatile int longestMs;
   private long toldMs = Long.MIN_VALUE / 2;
 
   RoundTrips(String name) {
@@ -28,14 +32,14 @@ public final class RoundTrips {
     return ms == null ? OptionalInt.empty() : OptionalInt.of(ms);
   }
 
-  /** Between any two coordinators; 0 if none has been measured. */
+  /** The longest between any two members, or 0 if none is known. Safe for any thread. */
   public int longestMs() {
-    return byMeasurer.values().stream().flatMap(own -> own.values().stream()).reduce(0, Math::max);
+    return longestMs;
   }
 
   /** Measures this node's links and adds them, if that is due. */
   void describe(Collection<Peer> peers, long now, PeerHeartbeat.Builder heartbeat) {
-    if (now - toldMs >= Epochs.LENGTH_MS) {
+    if (now - toldMs >= Epochs.LENGTH_MS || peers.stream().anyMatch(this::isNewlyMeasured)) {
       toldMs = now;
       Map<String, Integer> own = new HashMap<>();
       for (Peer peer : peers) {
@@ -45,7 +49,17 @@ public final class RoundTrips {
       }
       byMeasurer.put(name, Map.copyOf(own));
       heartbeat.putAllRoundTripsMs(own);
+      longestMs =
+          byMeasurer.entrySet().stream()
+              .filter(each -> each.getKey().equals(name) || own.containsKey(each.getKey()))
+              .flatMap(each -> each.getValue().values().stream())
+              .map(ms -> Math.ceilDiv(ms, STEP_MS) * STEP_MS)
+              .reduce(0, Math::max);
     }
+  }
+
+  private boolean isNewlyMeasured(Peer peer) {
+    return between(name, peer.member.name()).isEmpty() && peer.leastRoundTripMs().isPresent();
   }
 
   void hear(String peer, PeerHeartbeat heartbeat) {

@@ -121,7 +121,10 @@ final class DownstreamSender {
       coordinators.forEach(
           each -> news.addCoordinators(each.switchAddress()).addSites(each.site()));
       news.setFailuresTolerated(mesh.holders() - 1);
-      news.setRoundTripMs(budget.roundTripMs());
+    }
+    if (mesh.isWorking() && session.toldRoundTripMs != budget.roundTripMs()) {
+      session.toldRoundTripMs = budget.roundTripMs();
+      news.setRoundTripMs(session.toldRoundTripMs);
     }
     if (home && (serving || isStoring(session))) {
       news.setBackfillCredit(mesh.isBehindSwitches() ? 0 : backfill.grant(session.lateBytes, now));

@@ -72,6 +72,7 @@ final class SwitchSession {
   boolean wantsNewList;
   long newQueryMs = Long.MIN_VALUE / 2;
   List<Member> toldCoordinators = List.of();
+  int toldRoundTripMs;
 
   long answeredMs = Long.MIN_VALUE / 2;
 

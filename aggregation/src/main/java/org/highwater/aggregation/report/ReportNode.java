@@ -34,6 +34,7 @@ import org.highwater.aggregation.work.Workers;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
@@ -92,8 +93,8 @@ public final class ReportNode {
   private final AnswerLog log;
   private final Clock clock;
   private final Executor owner;
-  private final int pacedCutoffMs;
-  private final int copyAllMs;
+  private final TimeBudget budget;
+  private final LeaderPlacement leaderPlacement;
   private final Tuner tuner = new Tuner();
   private final SlowSwitches slow = new SlowSwitches(tuner);
   private final TrafficStatsQueue newStats = new TrafficStatsQueue();
@@ -139,16 +140,16 @@ public final class ReportNode {
     this.log = log;
     clock = on.clock();
     owner = on.owner();
-    pacedCutoffMs = on.budget().pacedCutoffMs();
-    copyAllMs = on.budget().copyAllMs();
+    budget = on.budget().following(this::longestRoundTripMs);
     workers = new Workers(on.workers(), on.workerThreads(), owner);
     store = new ReportStore(on.pool(), this::currentEpoch, metrics);
     saved = new SavedReports(store, on.disk(), this::isDiskFree, this::isDueForDisk);
     long incarnation = on.random().nextLong() | 1;
     mesh =
         new PeerMesh(
-            name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
+            name, incarnation, budget, on.dialer(), clock, store, new FromPeers(), metrics);
     time = mesh.time();
+    leaderPlacement = new LeaderPlacement(name, mesh.roundTrips()::between, this::isFitToLead);
     timeMemory = log.timeMemory();
     watermark = new EpochWatermark(log, store);
     unfinished = new UnfinishedEpochs(metrics);
@@ -163,7 +164,7 @@ public final class ReportNode {
             slow,
             log.receipts(),
             log.revocations(),
-            on.budget(),
+            budget,
             this::takeStats,
             clock,
             metrics);
@@ -193,7 +194,7 @@ public final class ReportNode {
     scheduler =
         new MergeScheduler(
             host,
-            on.budget(),
+            budget,
             mesh,
             merges,
             locations,
@@ -204,7 +205,7 @@ public final class ReportNode {
             on.random().split(),
             metrics);
     lastResort =
-        new LastResort(host, on.budget(), mesh, merges, locations, on.random().split(), metrics);
+        new LastResort(host, budget, mesh, merges, locations, on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
     clocksMs = heartbeatMs;
@@ -318,7 +319,7 @@ public final class ReportNode {
       ingest.tick(
           watermark.isClosing(time.nowMs())
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
-          pacedCutoffMs);
+          budget.pacedCutoffMs());
     }
   }
 
@@ -337,7 +338,7 @@ public final class ReportNode {
       lasts |= sinceCloseMs >= Epochs.DEADLINE_MS;
       if (!held.toCopy().copiesAll()
           && (lasts
-              || (sinceCloseMs >= copyAllMs && held.toCopy().isQuickToCopy())
+              || (sinceCloseMs >= budget.copyAllMs() && held.toCopy().isQuickToCopy())
               || (sinceCloseMs >= 0 && willLackASwitch(held.epoch())))) {
         held.toCopy().copyAll();
       }
@@ -351,7 +352,7 @@ public final class ReportNode {
   private boolean awaitsCopies(long epoch) {
     EpochReports held = store.epochs().get(epoch);
     return held != null
-        && time.nowMs() - Epochs.closeMs(epoch) < copyAllMs
+        && time.nowMs() - Epochs.closeMs(epoch) < budget.copyAllMs()
         && !mesh.areLinksPaced()
         && !mesh.isOverloaded()
         && leavesOutASwitchInService(epoch)
@@ -414,11 +415,24 @@ public final class ReportNode {
     }
     long now = time.nowMs();
     boolean urgent =
-        watermark.isClosing(now) && now - Epochs.startMs(Epochs.at(now)) >= pacedCutoffMs;
+        watermark.isClosing(now) && now - Epochs.startMs(Epochs.at(now)) >= budget.pacedCutoffMs();
     log.setPatience(mesh.patienceWithLeaderMs(lastLeader, urgent));
     if (mesh.isBlamed() || mesh.disks().othersHaveMoreRoom()) {
       log.yieldLead();
+    } else if (log.isLeader(name)) {
+      leaderPlacement.betterLeader(catalog.members(), now).ifPresent(log::handLeadTo);
     }
+  }
+
+  private boolean isFitToLead(String member) {
+    return !mesh.isOverloaded()
+        && mesh.view().contains(member)
+        && mesh.hasCurrentLog(member)
+        && mesh.disks().roomOf(member) == DiskRoom.AMPLE;
+  }
+
+  private int longestRoundTripMs() {
+    return mesh.roundTrips().longestMs();
   }
 
   private long currentEpoch() {

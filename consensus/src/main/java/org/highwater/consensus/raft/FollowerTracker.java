@@ -24,7 +24,7 @@ import org.highwater.core.time.TimeBudget;
  * waits for heartbeats that were sent after it arrived.
  */
 public final class FollowerTracker {
-  /** A successor must have answered within an election timeout. */
+  /** A successor must have answered within an election timeout and a round trip. */
   private static final long RESPONSIVE_NANOS =
       TimeUnit.MILLISECONDS.toNanos(TimeBudget.ELECTION_TIMEOUT_MS);
 
@@ -197,9 +197,16 @@ public final class FollowerTracker {
   /** The voter best placed to lead instead. */
   public Optional<Follower> successor() {
     Set<String> voters = server.members().voters().keySet();
-    long since = clock.monotonicNanos() - RESPONSIVE_NANOS;
     return followers.stream()
-        .filter(follower -> voters.contains(follower.name()) && follower.acceptedNanos() > since)
+        .filter(follower -> voters.contains(follower.name()) && isResponsive(follower.name()))
         .max(Comparator.comparingLong(Follower::matchIndex));
+  }
+
+  boolean isResponsive(String name) {
+    long roundTripNanos =
+        TimeUnit.MILLISECONDS.toNanos(server.context().links().longestRoundTripMs());
+    long since = clock.monotonicNanos() - RESPONSIVE_NANOS - roundTripNanos;
+    return followers.stream()
+        .anyMatch(follower -> follower.name().equals(name) && follower.acceptedNanos() > since);
   }
 }

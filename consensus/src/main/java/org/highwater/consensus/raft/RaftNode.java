@@ -58,7 +58,18 @@ public final class RaftNode implements AutoCloseable {
 
   /** If this node leads, has the most up-to-date follower take over (Ongaro's thesis, 3.10). */
   public CompletableFuture<?> transferLeadership() throws IOException {
-    return transferLeadership(TRANSFER_TIMEOUT_MS);
+    return transferLeadership(TRANSFER_TIMEOUT_MS + 2 * roundTripMs());
+  }
+
+  /** Has that follower take over, if it has answered lately. */
+  public CompletableFuture<?> transferLeadershipTo(String voter) throws IOException {
+    return followers.isResponsive(voter)
+        ? server.transferLeadership(Optional.of(voter), TRANSFER_TIMEOUT_MS + 2 * roundTripMs())
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private int roundTripMs() {
+    return server.context().links().longestRoundTripMs();
   }
 
   /**
@@ -127,7 +138,7 @@ public final class RaftNode implements AutoCloseable {
    * @param quorumNanos the latest moment at which a majority accepted it as leader
    * @param successorIndex the last entry of the voter best placed to lead instead, if there is one
    * @param patienceMs how much longer everything may take, in an overload
-   * @param allowanceMs the same, with what slow disks and failed elections add
+   * @param allowanceMs the same, with what distance, slow disks and failed elections add
    */
   public record Progress(
       Role role,
@@ -160,7 +171,7 @@ public final class RaftNode implements AutoCloseable {
               server.info().getLastAppliedIndex(),
               followers.successor().stream().mapToLong(FollowerTracker.Follower::matchIndex).max(),
               votes.patienceMs(),
-              votes.backoff().allowanceMs(server.context().clock().monotonicMs())));
+              votes.backoff().allowanceMs(server.context().clock().monotonicMs()) + roundTripMs()));
     } catch (IllegalStateException closed) {
       return Optional.empty();
     }

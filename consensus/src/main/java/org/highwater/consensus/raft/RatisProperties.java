@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.rpc.RpcType;
@@ -79,7 +80,8 @@ final class RatisProperties {
    * well, and has no way to change it while it runs, so this replaces the object that it asks. Call
    * it before the server starts.
    */
-  static void followBackoff(RaftServer.Division division, ElectionBackoff backoff)
+  static void followBackoff(
+      RaftServer.Division division, ElectionBackoff backoff, IntSupplier roundTripMs)
       throws IOException {
     DivisionProperties fixed = division.properties();
     DivisionProperties growing =
@@ -92,7 +94,8 @@ final class RatisProperties {
           @Override
           public TimeDuration minRpcTimeout() {
             // A round's length is drawn between the ends, and a short one wastes a term.
-            raisedMs.set(division.getInfo().isCandidate() ? extraMs() / 2 : 0);
+            raisedMs.set(
+                division.getInfo().isCandidate() ? extraMs() / 2 + roundTripMs.getAsInt() : 0);
             return fixed.minRpcTimeout().add(raisedMs.get(), MILLISECONDS);
           }
 
@@ -100,9 +103,11 @@ final class RatisProperties {
           public TimeDuration maxRpcTimeout() {
             // A leader that wakes may look at its followers' replies before any has been read.
             int patienceMs = division.getInfo().isLeader() ? backoff.leadersPatienceMs() : 0;
+            // A follower hears heartbeats as often at any distance. The others wait for replies.
+            int distanceMs = division.getInfo().isFollower() ? 0 : roundTripMs.getAsInt();
             return fixed
                 .maxRpcTimeout()
-                .add(Math.max(raisedMs.get(), extraMs() + patienceMs), MILLISECONDS);
+                .add(Math.max(raisedMs.get(), extraMs() + patienceMs + distanceMs), MILLISECONDS);
           }
 
           private int extraMs() {

@@ -98,7 +98,7 @@ public final class RatisServer {
             .build();
     built.complete(server.getDivision(LogDisk.GROUP));
     try {
-      RatisProperties.followBackoff(division(), backoff);
+      RatisProperties.followBackoff(division(), backoff, context.links()::longestRoundTripMs);
       server.start();
       started = true;
       RatisWorkarounds.stopListenerTimer(division());

@@ -100,7 +100,8 @@ final class Polls {
     Said own = say();
     byte[] request = JSON.writeValueAsBytes(own);
     Links links = context.links();
-    int timeoutMs = recovery.isAdmitted() ? TIMEOUT_MS : ROLL_CALL_TIMEOUT_MS;
+    int timeoutMs =
+        recovery.isAdmitted() ? TIMEOUT_MS + links.longestRoundTripMs() : ROLL_CALL_TIMEOUT_MS;
     Map<Identity, CompletableFuture<byte[]>> calls = new HashMap<>();
     for (String name : links.names()) {
       links

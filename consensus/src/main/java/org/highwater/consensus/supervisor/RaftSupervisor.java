@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -73,6 +74,7 @@ final class RaftSupervisor {
   private final Polls polls;
   private final LeaderRequests requests;
   private final AtomicBoolean yieldWanted = new AtomicBoolean();
+  private final AtomicReference<String> wantedLeader = new AtomicReference<>("");
 
   private volatile @Nullable RaftNode node;
 
@@ -290,7 +292,12 @@ final class RaftSupervisor {
     } finally {
       starting = Optional.empty();
     }
-    watchdog = new Watchdog(node, () -> yieldWanted.getAndSet(false), context.clock());
+    watchdog =
+        new Watchdog(
+            node,
+            () -> yieldWanted.getAndSet(false),
+            () -> wantedLeader.getAndSet(""),
+            context.clock());
     maintenance = new RaftMaintenance(node, context.clock());
     barrier = null;
   }
@@ -346,6 +353,11 @@ final class RaftSupervisor {
   /** Safe for any thread. The request lasts until the watchdog's next check. */
   void yieldLead() {
     yieldWanted.set(true);
+  }
+
+  /** Safe for any thread. */
+  void handLeadTo(String voter) {
+    wantedLeader.set(voter);
   }
 
   /** Safe for any thread. It lasts until the Raft server next starts. */

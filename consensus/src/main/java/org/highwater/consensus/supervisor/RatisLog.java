@@ -350,6 +350,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public void handLeadTo(String voter) {
+    supervisor.handLeadTo(voter);
+  }
+
+  @Override
   public void setPatience(int ms) {
     supervisor.setPatience(ms);
   }

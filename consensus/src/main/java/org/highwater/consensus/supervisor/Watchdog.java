@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.process.PeriodicTask;
@@ -25,6 +26,7 @@ final class Watchdog implements AutoCloseable {
 
   private final RaftNode node;
   private final BooleanSupplier yieldWanted;
+  private final Supplier<String> wantedLeader;
   private final Clock clock;
   private final ProgressRules rules = new ProgressRules();
   private final ScheduledExecutorService thread =
@@ -34,8 +36,10 @@ final class Watchdog implements AutoCloseable {
 
   /**
    * @param yieldWanted whether this node has been asked to give up the lead since the last call
+   * @param wantedLeader to whom it has been asked to hand the lead since the last call, or ""
    */
-  Watchdog(RaftNode node, BooleanSupplier yieldWanted, Clock clock) {
+  Watchdog(RaftNode node, BooleanSupplier yieldWanted, Supplier<String> wantedLeader, Clock clock) {
+    this.wantedLeader = wantedLeader;
     this.node = node;
     this.yieldWanted = yieldWanted;
     this.clock = clock;
@@ -44,10 +48,17 @@ final class Watchdog implements AutoCloseable {
 
   private void check(RaftNode.Progress progress) {
     ProgressRules.Verdict verdict = rules.judge(progress, clock.monotonicMs());
+    String wanted = wantedLeader.get();
     node.followers().setCommitOverdue(rules.commitsNothing());
     try {
       switch (verdict) {
-        case SOUND -> yieldIfWanted(progress);
+        case SOUND -> {
+          yieldIfWanted(progress);
+          if (!wanted.isEmpty() && progress.role() == RaftNode.Role.LEADER && transfer.isDone()) {
+            LOG.info("{} would publish answers sooner, so it is asked to lead", wanted);
+            transfer = node.transferLeadershipTo(wanted);
+          }
+        }
         case NO_MAJORITY -> {
           LOG.warn("No majority follows this node, so it steps down");
           node.stepDown(progress.term());

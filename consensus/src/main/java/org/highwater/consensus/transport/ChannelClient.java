@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -103,6 +104,10 @@ final class ChannelClient implements Connection.Listener {
             }
           }
         });
+  }
+
+  OptionalInt leastRoundTripMs() {
+    return connection.leastRoundTripMs();
   }
 
   boolean ready() {

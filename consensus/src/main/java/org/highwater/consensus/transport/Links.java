@@ -24,6 +24,7 @@ import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.Identity;
@@ -130,6 +131,12 @@ public final class Links implements AutoCloseable {
     return Optional.ofNullable(peers.get(name)).map(peer -> peer.met);
   }
 
+  /** The least that TCP has lately seen to the farthest peer, up to the longest that is allowed. */
+  public int longestRoundTripMs() {
+    int longestMs = peers.values().stream().mapToInt(peer -> peer.roundTripMs).max().orElse(0);
+    return Math.min(longestMs, TimeBudget.MAX_ROUND_TRIP_MS);
+  }
+
   /** In words, why the last attempt to connect failed. */
   public String lastError(String name) {
     Peer peer = peers.get(name);
@@ -166,6 +173,7 @@ public final class Links implements AutoCloseable {
 
     volatile List<String> addresses = List.of();
 
+    volatile int roundTripMs;
     volatile boolean tried;
     volatile boolean outOfReach;
 
@@ -187,6 +195,7 @@ public final class Links implements AutoCloseable {
         tried = true;
         outOfReach = false;
         lastError = "no answer";
+        roundTripMs = control.leastRoundTripMs().orElse(roundTripMs);
         reopenIfEnded(ChannelKind.BULK);
       } else if (!known.isEmpty() && (control == null || control.fault() != null)) {
         if (control != null) {

@@ -102,6 +102,9 @@ public interface AnswerLog {
   /** If this node leads the log, asks another to. It returns at once, and may be called often. */
   void yieldLead();
 
+  /** If this node leads the log, asks that voter to. It returns at once, and may have no effect. */
+  default void handLeadTo(String voter) {}
+
   /**
    * How long the log's leader may be unheard before it is replaced; 0 for the usual timeouts. It
    * returns at once, and may be called often.

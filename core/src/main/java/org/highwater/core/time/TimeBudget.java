@@ -1,5 +1,7 @@
 package org.highwater.core.time;
 
+import java.util.function.IntSupplier;
+
 /**
  * Divides the 3 s between an epoch's close and its deadline, and owns every timer on which that
  * deadline depends. Switches, coordinators and admission all read their times from here.
@@ -12,17 +14,22 @@ package org.highwater.core.time;
  * cutoff + merge + max(election, suspicion + second merge) + commit &le; 3,000 ms
  * </pre>
  *
- * {@link #mergeCapacity} is the most reports an epoch for which that holds. docs/protocol.md works
- * through the numbers, and journal/store-then-ask.md has the measurements behind them.
+ * {@link #mergeCapacity} is the most reports an epoch for which that holds. Over long round trips
+ * the time holds either a full uplink's last frames or that failure, and the cutoff waits for the
+ * frames: they are common, and a failure in the same epoch's last moment is not. docs/protocol.md
+ * works through the numbers, and journal/long-round-trips.md has the reasons.
  *
- * @param roundTripMs the longest between two coordinators, or a switch and a coordinator
+ * @param leastRoundTripMs what is allowed for a round trip, however short the measured ones are
  * @param linkBitsPerSecond of one coordinator's link to the others
+ * @param measuredMs the longest round trip between two sites at present
  */
-public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
+public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSupplier measuredMs) {
+  private static final IntSupplier UNMEASURED = () -> 0;
+
   public static final TimeBudget DEFAULT = new TimeBudget(40, 2_500_000_000L);
 
-  /** With a longer round trip, the cutoff would come before a healthy switch can report. */
-  public static final int MAX_ROUND_TRIP_MS = 120;
+  /** The longest round trip at which the promises hold. */
+  public static final int MAX_ROUND_TRIP_MS = 300;
 
   /** Between two coordinators. */
   public static final int HEARTBEAT_MS = 40;
@@ -44,8 +51,7 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   /**
    * A peer that has not answered for this long is unreachable. Unlike one that is only late, it is
-   * excluded from the view even in a general congestion. A switch waits as long for a home that is
-   * in the view.
+   * excluded from the view even in a general congestion.
    */
   public static final int SILENCE_MS = 750;
 
@@ -111,7 +117,7 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   private static final int ASSEMBLY_MS = 40;
 
   /** The cutoff leaves at least this much for the scans and the decoding of two merges. */
-  private static final int MIN_WORK_MS = 400;
+  private static final int MIN_WORK_MS = 480;
 
   /** One core's time for one report, measured on an epoch of kestrel on an AMD EPYC. */
   private static final double DECODE_NANOS = 45;
@@ -133,9 +139,28 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** What a paced link gave to reports in the simulation: see journal/deadline.md. */
   private static final double LINK_PART_FOR_REPORTS = 0.8;
 
+  public TimeBudget(int roundTripMs, long linkBitsPerSecond) {
+    this(roundTripMs, linkBitsPerSecond, UNMEASURED);
+  }
+
+  /** A budget whose timers follow that measurement. */
+  public TimeBudget following(IntSupplier longestRoundTripMs) {
+    return new TimeBudget(leastRoundTripMs, linkBitsPerSecond, longestRoundTripMs);
+  }
+
+  /** The longest between two coordinators, or a switch and a coordinator. */
+  public int roundTripMs() {
+    return Math.min(MAX_ROUND_TRIP_MS, Math.max(leastRoundTripMs, measuredMs.getAsInt()));
+  }
+
   /** How long a coordinator may hear nothing from a peer before that link is late. */
   public int suspicionMs() {
-    return PAUSE_TOLERANCE_MS + HEARTBEAT_MS + roundTripMs;
+    return PAUSE_TOLERANCE_MS + HEARTBEAT_MS + roundTripMs();
+  }
+
+  /** How long a switch waits for a home that is in the view: it may answer late, and pause. */
+  public int homeSilenceMs() {
+    return Math.max(SILENCE_MS, ANSWER_MS + 2 * HEARTBEAT_MS + PAUSE_TOLERANCE_MS + roundTripMs());
   }
 
   /**
@@ -143,21 +168,28 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    * pacer's two round trips do not fit beside those of a failover.
    */
   public int deliveryMs() {
-    int failoverMs = suspicionMs() + 3 * roundTripMs / 2;
+    int failoverMs = suspicionMs() + 3 * roundTripMs() / 2;
     return quietDeliveryMs() + UPLINK_WINDOW_MS + failoverMs;
   }
 
   /** The last bytes of a full window wait for acknowledgements, for up to two round trips. */
   int deliveryWithoutFailoverMs() {
-    return quietDeliveryMs() + UPLINK_WINDOW_MS + 2 * roundTripMs;
+    return quietDeliveryMs() + UPLINK_WINDOW_MS + 2 * roundTripMs();
   }
 
   private int quietDeliveryMs() {
-    return CLOCK_ERROR_MS + SEAL_MS + roundTripMs / 2;
+    return CLOCK_ERROR_MS + SEAL_MS + roundTripMs() / 2;
   }
 
-  /** From the close. Over long round trips it gives up contributors, to keep the deadline. */
+  /** From the close. It always leaves time for one merge, proposed in the leader's site. */
   public int cutoffMs() {
+    int oneMergeMs = messagesMs() + MIN_WORK_MS / 2 + commitMs() - roundTripMs() / 2;
+    int forFullUplinksMs = Math.min(deliveryWithoutFailoverMs(), Epochs.DEADLINE_MS - oneMergeMs);
+    return Math.max(twoMergeCutoffMs(), forFullUplinksMs);
+  }
+
+  /** From the close: the latest start of a merge that a failure and a second merge can follow. */
+  int twoMergeCutoffMs() {
     int afterCutoffMs = 2 * messagesMs() + suspicionMs() + MIN_WORK_MS + commitMs();
     return Math.min(deliveryMs(), Epochs.DEADLINE_MS - afterCutoffMs);
   }
@@ -207,7 +239,7 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   public int extendedCutoffMs(boolean anotherFailureTolerated) {
     int recoveryMs =
         anotherFailureTolerated ? Math.max(electionMs(), suspicionMs() + messagesMs()) : 0;
-    int withoutSecondMergeMs = cutoffMs() + suspicionMs() + messagesMs();
+    int withoutSecondMergeMs = cutoffMs() + suspicionMs() + roundTripMs() + messagesMs();
     return Math.max(cutoffMs(), Math.min(lastScanMs() - recoveryMs, withoutSecondMergeMs));
   }
 
@@ -236,7 +268,7 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    * The most bytes of spare copies that may be unacknowledged on the link to one of so many peers.
    */
   public long spareWindowBytes(int peers) {
-    return linkBitsPerSecond / 8_000 * (roundTripMs + HEARTBEAT_MS) / Math.max(1, peers);
+    return linkBitsPerSecond / 8_000 * (roundTripMs() + HEARTBEAT_MS) / Math.max(1, peers);
   }
 
   /** Late frames may arrive at a coordinator at a sixteenth of its link's rate. */
@@ -245,19 +277,21 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   }
 
   /**
-   * The longest wait for an answer. A slow switch forces the cutoff, and {@code failures}
-   * coordinators are lost: some before the cutoff, and the rest together at the worst moment.
+   * The longest wait for an answer. A merge starts at {@link #twoMergeCutoffMs}, and {@code
+   * failures} coordinators are lost: some before the cutoff, and the rest together at the worst
+   * moment.
    *
    * @param cores of each coordinator
    */
   public double worstWaitMs(long reports, int coordinators, int cores, int failures) {
-    double worstMs = cutoffMs() + mergeMs(reports, coordinators, cores, 0) + commitMs();
+    double worstMs = twoMergeCutoffMs() + mergeMs(reports, coordinators, cores, 0) + commitMs();
     for (int early = 0; early < failures; early++) {
       int first = coordinators - early;
       int late = failures - early;
       double secondMs = mergeMs(reports, first - late, cores, (double) late / first);
       double recoveryMs = Math.max(electionMs(), suspicionMs() + secondMs);
-      double waitMs = cutoffMs() + mergeMs(reports, first, cores, 0) + recoveryMs + commitMs();
+      double waitMs =
+          twoMergeCutoffMs() + mergeMs(reports, first, cores, 0) + recoveryMs + commitMs();
       worstMs = Math.max(worstMs, waitMs);
     }
     return worstMs;
@@ -316,9 +350,9 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return messagesMs() + nanos / 1e6 / (coordinators * cores);
   }
 
-  /** A merge passes eight messages in a row. */
+  /** A merge that was not asked for ahead passes six messages in a row. */
   private int messagesMs() {
-    return 4 * roundTripMs + ASSEMBLY_MS;
+    return 3 * roundTripMs() + ASSEMBLY_MS;
   }
 
   /**
@@ -326,11 +360,11 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    * new leader's first entry.
    */
   private int electionMs() {
-    return LEAD_TRANSFER_MS + 2 * ELECTION_TIMEOUT_MS + 3 * roundTripMs;
+    return LEAD_TRANSFER_MS + 2 * ELECTION_TIMEOUT_MS + 3 * roundTripMs();
   }
 
   /** From a proposal until every coordinator can show it. */
   public int commitMs() {
-    return COMMIT_MS + 2 * roundTripMs;
+    return COMMIT_MS + 2 * roundTripMs();
   }
 }

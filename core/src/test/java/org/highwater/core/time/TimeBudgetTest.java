@@ -46,7 +46,7 @@ class TimeBudgetTest {
                 + TimeBudget.HEARTBEAT_MS
                 + TimeBudget.PAUSE_TOLERANCE_MS
                 + roundTripMs)
-        .isLessThan(TimeBudget.SILENCE_MS);
+        .isLessThan(new TimeBudget(roundTripMs, 1_000_000_000).homeSilenceMs());
   }
 
   @Property(seed = "1")
@@ -119,12 +119,39 @@ class TimeBudgetTest {
         .isLessThanOrEqualTo(TimeBudget.DEFAULT.suspicionMs() + TimeBudget.DEFAULT.roundTripMs());
   }
 
+  @Property(seed = "1")
+  void aFullUplinkMakesTheCutoffUpToARoundTripOf200(@ForAll @IntRange(max = 200) int roundTripMs) {
+    TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
+
+    assertThat(budget.cutoffMs())
+        .isGreaterThanOrEqualTo(
+            TimeBudget.CLOCK_ERROR_MS
+                + TimeBudget.SEAL_MS
+                + roundTripMs / 2
+                + TimeBudget.UPLINK_WINDOW_MS);
+  }
+
+  /** Admission books by the stated round trip, before any has been measured. */
+  @Property(seed = "1")
+  void distanceLeavesAsMuchTimeForWorkAsTheDefaultDoes(
+      @ForAll @IntRange(min = 40, max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
+    assertThat(TimeBudget.DEFAULT.following(() -> roundTripMs).mergeCapacity(5, 8, 2))
+        .isEqualTo(TimeBudget.DEFAULT.mergeCapacity(5, 8, 2));
+  }
+
+  @Example
+  void aMeasuredRoundTripCountsBetweenTheStatedOneAndTheLimit() {
+    assertThat(TimeBudget.DEFAULT.following(() -> 5).roundTripMs()).isEqualTo(40);
+    assertThat(TimeBudget.DEFAULT.following(() -> 200).suspicionMs()).isEqualTo(440);
+    assertThat(TimeBudget.DEFAULT.following(() -> 900).roundTripMs()).isEqualTo(300);
+  }
+
   @Example
   void theFiguresOfTheDocumentation() {
     assertThat(TimeBudget.DEFAULT.cutoffMs()).isEqualTo(1_770);
     assertThat(TimeBudget.DEFAULT.suspicionMs()).isEqualTo(280);
-    assertThat(TimeBudget.DEFAULT.mergeCapacity(3, 8, 1) / 1_000_000).isEqualTo(123);
-    assertThat(TimeBudget.DEFAULT.mergeCapacity(5, 8, 2) / 1_000_000).isEqualTo(180);
-    assertThat(TimeBudget.DEFAULT.capacityOfOneMerge(5, 8, 2) / 1_000_000).isEqualTo(528);
+    assertThat(TimeBudget.DEFAULT.mergeCapacity(3, 8, 1) / 1_000_000).isEqualTo(148);
+    assertThat(TimeBudget.DEFAULT.mergeCapacity(5, 8, 2) / 1_000_000).isEqualTo(216);
+    assertThat(TimeBudget.DEFAULT.capacityOfOneMerge(5, 8, 2) / 1_000_000).isEqualTo(552);
   }
 }

@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.highwater.lab.sites.DelayLine;
 import org.highwater.lab.sites.Sites;
+import org.highwater.wire.link.KernelSettings;
 
 /**
  * A network namespace for each process, all wired to a router in one more, where cuts are firewall
@@ -110,9 +112,19 @@ final class IsolatedNetwork {
       inside(
           prefix + processes.get(i).name(),
           batch("link set lo up\naddr del 127.0.0.1/8 dev lo\naddr add 127.0.0.1/32 dev lo\n")
-              + attach("eth0", requireNonNull(processes.get(i).address())));
+              + attach("eth0", requireNonNull(processes.get(i).address()))
+              + (sites.areSeveral() ? kernelSettings() : ""));
     }
     heal();
+  }
+
+  /** Those that the package installs. A namespace may have BBR only if the host allows it. */
+  private static String kernelSettings() {
+    return KernelSettings.WANTED.stream()
+        .map(
+            each ->
+                "echo '%s' >%s || true\n".formatted(each.value(), each.fileIn(KernelSettings.ROOT)))
+        .collect(Collectors.joining());
   }
 
   /** Each path has a device and a routing table. What the device hands back is routed as usual. */

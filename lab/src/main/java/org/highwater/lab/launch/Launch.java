@@ -97,7 +97,8 @@ final class Launch {
         spec.headroom,
         spec.retentionSeconds,
         Math.clamp(
-            spec.sites.longestRoundTripMs(),
+            // Coordinators measure their own distances, so only a site without one needs stating.
+            members.size() < spec.sites.count() ? spec.sites.longestRoundTripMs() : 0,
             TimeBudget.DEFAULT.roundTripMs(),
             TimeBudget.MAX_ROUND_TRIP_MS));
   }

@@ -96,6 +96,26 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("slow")
+  void thePromisesHoldAcrossSitesThatAreUpTo300MsApart() {
+    assertThat(LongStream.rangeClosed(1, 40).filter(seed -> seed != 28).parallel().boxed())
+        .flatMap(seed -> acrossFarSites(seed).violations())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-16: over long round trips no second merge fits after the cutoff",
+      withExceptions = AssertionError.class)
+  void aLeaderThatIsLostJustAfterTheCutoffCostsNoContributorAcrossFarSites() {
+    assertThat(acrossFarSites(28).violations()).isEmpty();
+  }
+
+  private static Simulation.Result acrossFarSites(long seed) {
+    return Simulation.run(seed, Scenario.FAR_SITES, FaultKind.of(Scenario.FAR_SITES), null);
+  }
+
+  @Test
   void aSwitchThatGetsItsFirstPlanLateWaitsForItsLists() {
     assertThat(Simulation.run(81, Scenario.WINDOWS, KINDS, null).violations()).isEmpty();
   }

@@ -190,6 +190,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public void handLeadTo(String voter) {
+    log.handLeadTo(voter);
+  }
+
+  @Override
   public void setPatience(int ms) {
     log.setPatience(ms);
   }

@@ -114,9 +114,14 @@ public final class ConsensusModel {
 
   /** The leader stops at once, and a voter that it reaches leads after a round of votes. */
   void handOver(Host from) {
+    handOver(from, any -> true);
+  }
+
+  void handOver(Host from, Predicate<Host> wanted) {
     List<Host> successors =
         voters.stream()
-            .filter(each -> each != from && talk(from, each) && canLead(each, 0))
+            .filter(
+                each -> each != from && wanted.test(each) && talk(from, each) && canLead(each, 0))
             .toList();
     if (leader == from && !successors.isEmpty()) {
       leader = null;

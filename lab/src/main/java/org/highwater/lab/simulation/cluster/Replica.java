@@ -100,6 +100,11 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public void handLeadTo(String voter) {
+    consensus.handOver(host, each -> each.name().equals(voter));
+  }
+
+  @Override
   public void setPatience(int ms) {
     patienceMs = ms;
   }

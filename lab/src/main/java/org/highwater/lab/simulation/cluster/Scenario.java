@@ -32,13 +32,15 @@ public enum Scenario {
   FLOODED_FLEET(1),
 
   /**
-   * The standard load in three sites. Each pair of them has a round trip of its own, up to the
-   * longest that a cluster can be configured for.
+   * The standard load in three sites. Each pair of them has a round trip of its own, up to 120 ms.
    */
   SITES(1),
 
   /** The standard load, with totals and with ranks over a window among the queries. */
-  TOTALS_AND_RANKS(1);
+  TOTALS_AND_RANKS(1),
+
+  /** As {@link #SITES}, with round trips of up to 300 ms. */
+  FAR_SITES(1);
 
   /** How many times its usual traffic a busy switch has in a storm. */
   final int stormFactor;
@@ -51,11 +53,15 @@ public enum Scenario {
     return this == STANDARD
         || this == WINDOWS
         || this == CHANGES
-        || this == SITES
+        || hasSites()
         || this == TOTALS_AND_RANKS;
   }
 
   public boolean hasFloods() {
     return this == FLOODS || this == FLOODED_FLEET;
+  }
+
+  public boolean hasSites() {
+    return this == SITES || this == FAR_SITES;
   }
 }

@@ -75,10 +75,8 @@ public final class SimulatedCluster {
     consensus = new ConsensusModel(timeline, network, forDelays(random), voters, seen);
     for (Host host : voters) {
       coordinators.add(new CoordinatorProcess(host, network, consensus, seen, forDelays(random)));
-      if (scenario == Scenario.SITES) {
+      if (scenario.hasSites()) {
         coordinators.getLast().site = Sites.name(voters.indexOf(host) % SITES);
-        coordinators.getLast().timeBudget =
-            new TimeBudget(TimeBudget.MAX_ROUND_TRIP_MS, TimeBudget.DEFAULT.linkBitsPerSecond());
       }
       timeline.after(random.nextInt(300), host::start);
     }
@@ -90,7 +88,7 @@ public final class SimulatedCluster {
       timeline.after(random.nextInt(1_500), host::start);
     }
     form(random.nextLong());
-    if (scenario == Scenario.SITES) {
+    if (scenario.hasSites()) {
       spreadOverSites(random);
     }
     if (scenario == Scenario.FULL_LINKS) {
@@ -100,7 +98,9 @@ public final class SimulatedCluster {
 
   private void spreadOverSites(SplittableRandom random) {
     // A healthy way adds a latency of its own.
-    int mostOneWayMs = TimeBudget.MAX_ROUND_TRIP_MS / 2 - network.latencyMs();
+    int mostOneWayMs =
+        (scenario == Scenario.FAR_SITES ? TimeBudget.MAX_ROUND_TRIP_MS : 120) / 2
+            - network.latencyMs();
     for (int one = 0; one < SITES; one++) {
       for (int other = one + 1; other < SITES; other++) {
         int oneWayMs = random.nextInt(mostOneWayMs / 4, mostOneWayMs + 1);

@@ -79,7 +79,7 @@ public enum FaultKind {
     // Adding a kind to the standard scenario would make each of its seeds a different run.
     FaultKind last = scenario.hasStandardLoad() ? KILL_ALL_AND_START_COLD : STARVE_SWITCH;
     List<FaultKind> kinds = new ArrayList<>(EnumSet.range(KILL_COORDINATOR, last));
-    if (scenario == Scenario.SITES) {
+    if (scenario.hasSites()) {
       // Each is listed so often that a quarter of the faults are of a whole site.
       kinds.addAll(Collections.nCopies(5, CUT_SITE));
       kinds.addAll(Collections.nCopies(5, CUT_SITES_ONE_WAY));
