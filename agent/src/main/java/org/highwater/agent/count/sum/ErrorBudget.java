@@ -181,6 +181,11 @@ final class ErrorBudget {
     return Math.max(0, slots[slot].reserved().uplinkBytes() - earlyBytes[slot]);
   }
 
+  /** What it has reported before the close, less the uplink that admission reserved for it. */
+  long unreservedEarlyBytes(int slot) {
+    return earlyBytes[slot] - slots[slot].reserved().uplinkBytes();
+  }
+
   /** What all sums have reported before the close. */
   long earlyBytes() {
     return Arrays.stream(earlyBytes).asLongStream().sum();

@@ -38,6 +38,12 @@ final class TableFullPolicy {
   /** The least uplink that admission lets stand in for a counter. */
   private static final double BYTES_A_COUNTER = 20;
 
+  /** What one sum may report early in a flood, beyond its reservation. Chosen by judgement. */
+  private static final int SPARE_BYTES_IN_FLOOD = 40_000;
+
+  /** Each takes an eviction pass, and the next pass can go on. */
+  private static final int MAX_DOUBLINGS_A_PASS = 3;
+
   private final SumTables tables;
   private final ErrorBudget errorBudget;
   private final Evictor evictor;
@@ -85,6 +91,9 @@ final class TableFullPolicy {
     if (evictor.counters() <= target) {
       return;
     }
+    if (flooded) {
+      degradeFloodedFirst(target);
+    }
     int[] closing = reports.closingBytesBySlot();
     long kept = Arrays.stream(closing).asLongStream().sum() + reporter.pairBytesToCome();
     reportEarly(
@@ -111,6 +120,27 @@ final class TableFullPolicy {
         Long.MAX_VALUE,
         (slot, bytes) -> Math.max(1, bytes - closing[slot]));
     degrade(target, each -> Long.MAX_VALUE);
+  }
+
+  /**
+   * One sum that the flood matches would otherwise use up the quota of all. It gives way before it
+   * has left its envelope, but only once it has overrun its reservations of both kinds by far.
+   */
+  private void degradeFloodedFirst(int target) {
+    for (int round = 0; round < MAX_DOUBLINGS_A_PASS && evictor.counters() > target; round++) {
+      int[] each = countersBySlot();
+      errorBudget.spareThoseLikelyInside(each);
+      int[] overrunning =
+          IntStream.range(0, slots.length)
+              .filter(slot -> each[slot] > 2 * slots[slot].reserved().counters())
+              .filter(slot -> errorBudget.unreservedEarlyBytes(slot) > SPARE_BYTES_IN_FLOOD)
+              .toArray();
+      if (overrunning.length == 0) {
+        return;
+      }
+      Arrays.stream(overrunning).forEach(evictor::degrade);
+      evictor.evict(true);
+    }
   }
 
   private long quotaLeft(boolean flooded) {
