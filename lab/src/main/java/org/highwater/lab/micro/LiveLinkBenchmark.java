@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 /**
  * Runs a real {@link Switch} against the clock on a {@link LiveLink}, with its gate, queue and
  * helpers. For each epoch it prints how late the seal was, what the ring dropped, and the processor
- * time of the gate and of all threads. docs/packet-path.md has the commands.
+ * time of the gate and of the whole switch. docs/packet-path.md has the commands.
  *
  * <p>One gate cannot keep up with a flood at line rate. To measure its time there, slow the clock.
  * The switch then believes that it has time to spare, and sheds no load for the lack of it.
@@ -33,6 +33,8 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
   /** The clock begins so long before the first epoch. */
   private static final long LEAD_MS = 1_000;
 
+  private static final Predicate<String> SWITCH_THREADS =
+      name -> name.matches("main|gate|helper-.*");
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   @Mixin LinkOptions options = new LinkOptions();
@@ -120,12 +122,13 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
     int last = warmUp + options.epochs;
     long[] gateNs = new long[last + 3];
     long[] allNs = new long[gateNs.length];
+    allNs[0] = processorNs(SWITCH_THREADS);
     for (int shown = 0, timed = 0; shown < last; ) {
       coordinator.speak(clock.unixMs());
       LockSupport.parkNanos(node.poll() * (timed < warmUp ? 1 : slower) * 1_000_000);
       if (Epochs.at(clock.unixMs()) > timed + FIRST_EPOCH) {
         gateNs[++timed] = processorNs(GateThread.NAME::equals);
-        allNs[timed] = processorNs(name -> true);
+        allNs[timed] = processorNs(SWITCH_THREADS);
       }
       if (coordinator.stats().getEpoch() > shown || timed > shown + 1) {
         shown++;
@@ -153,7 +156,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
     double gateCores = eachNs * (double) seen.packets / 1e6 / Epochs.LENGTH_MS;
     System.out.printf(
         "epoch %d: %.1f million packets a second; %d dropped, at most %d in the ring;"
-            + " the gate %.2f cores (%.1f ns), all threads %.2f; %s%n",
+            + " the gate %.2f cores (%.1f ns), the switch %.2f; %s%n",
         epoch,
         seen.packets / 1e3 / Epochs.LENGTH_MS,
         seen.dropped,
