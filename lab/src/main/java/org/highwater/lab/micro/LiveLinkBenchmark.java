@@ -6,7 +6,6 @@ import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
 import org.highwater.agent.Switch;
 import org.highwater.agent.gate.GateThread;
 import org.highwater.core.plan.Budgets;
@@ -33,8 +32,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
   /** The clock begins so long before the first epoch. */
   private static final long LEAD_MS = 1_000;
 
-  private static final Predicate<String> SWITCH_THREADS =
-      name -> name.matches("main|gate|helper-.*");
+  private static final String SWITCH_THREADS = "main|helper-.*|" + GateThread.NAME;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   @Mixin LinkOptions options = new LinkOptions();
@@ -127,7 +125,7 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
       coordinator.speak(clock.unixMs());
       LockSupport.parkNanos(node.poll() * (timed < warmUp ? 1 : slower) * 1_000_000);
       if (Epochs.at(clock.unixMs()) > timed + FIRST_EPOCH) {
-        gateNs[++timed] = processorNs(GateThread.NAME::equals);
+        gateNs[++timed] = processorNs(GateThread.NAME);
         allNs[timed] = processorNs(SWITCH_THREADS);
       }
       if (coordinator.stats().getEpoch() > shown || timed > shown + 1) {
@@ -142,9 +140,9 @@ public final class LiveLinkBenchmark implements Callable<Integer> {
     }
   }
 
-  private static long processorNs(Predicate<String> named) {
+  private static long processorNs(String namePattern) {
     return Arrays.stream(THREADS.getThreadInfo(THREADS.getAllThreadIds()))
-        .filter(thread -> thread != null && named.test(thread.getThreadName()))
+        .filter(thread -> thread != null && thread.getThreadName().matches(namePattern))
         .mapToLong(thread -> THREADS.getThreadCpuTime(thread.getThreadId()))
         .sum();
   }
