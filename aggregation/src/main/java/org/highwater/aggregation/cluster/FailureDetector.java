@@ -34,6 +34,7 @@ final class FailureDetector {
   private final Counter peersLost;
   private final Counter stalls;
   private final Counter exclusions;
+  private final Counter viewChanges;
   private List<Member> members = List.of();
   private @Nullable Member self;
   private volatile MembershipView view = MembershipView.NONE;
@@ -82,6 +83,10 @@ final class FailureDetector {
     exclusions =
         Counter.builder("highwater.view.exclusions")
             .description("Times that this coordinator was left out of the view")
+            .register(metrics);
+    viewChanges =
+        Counter.builder("highwater.view.changes")
+            .description("Times that the view gained or lost a coordinator, as this one sees it")
             .register(metrics);
     Gauge.builder("highwater.view.members", this, own -> own.view.members().size())
         .description("Coordinators that serve switches and merge, as this one sees it")
@@ -154,7 +159,9 @@ final class FailureDetector {
     if (!peer.reachable) {
       own.addSilent(other);
     }
-    if (isLate(peer, now)) {
+    boolean late = isLate(peer, now) || isUnaware(peer);
+    peer.lateSinceMs = late ? Math.min(peer.lateSinceMs, now) : Long.MAX_VALUE;
+    if (late) {
       own.addLate(other);
       peer.lastLateMs = now;
     }
@@ -182,6 +189,16 @@ final class FailureDetector {
     return !peer.reachable
         || quietMs > (link.hasQueuedSince(now - quietMs) ? suspicionMs : budget.suspicionMs())
         || now - peer.promptMs > TimeBudget.SILENCE_MS - budget.suspicionMs();
+  }
+
+  /**
+   * Whether a late peer has yet to hear that it is late, from this node and from the others that
+   * found so in the same heartbeat. Its link stays late until then. Otherwise a peer that wakes from
+   * a pause would be back in the view for a moment, until it had asked for its hold-down.
+   */
+  private static boolean isUnaware(Peer peer) {
+    return peer.lateSinceMs != Long.MAX_VALUE
+        && !peer.hasAcknowledged(peer.lateSinceMs + TimeBudget.HEARTBEAT_MS);
   }
 
   private long medianLagMsWithout(Peer peer, long now) {
@@ -264,9 +281,14 @@ final class FailureDetector {
     Load before = monitor.load();
     monitor.update(statements, next, now);
     reviewHoldDown(next, states, now);
+    if (absence != statements.own().getAsksFor()) {
+      // The heartbeat that ends its peers' complaints must carry the request already.
+      statements.setOwn(statements.own().toBuilder().setAsksFor(absence).build());
+    }
     if (!next.working().equals(view.working())
         || next.congested() != view.congested()
         || (monitor.load() == Load.NORMAL) != (before == Load.NORMAL)) {
+      viewChanges.increment(next.working().equals(view.working()) ? 0 : 1);
       exclusions.increment(view.contains(name) && !next.contains(name) ? 1 : 0);
       LOG.info(
           "The view is {}{}; the load is {}; this node's late links: {}",

@@ -66,18 +66,21 @@ public record MembershipView(
             .thenComparingInt(late::accusationsBy)
             .thenComparing(Comparator.reverseOrder());
     int tolerated = Placement.failuresTolerated(all);
+    long voters = all.stream().filter(Member::voter).mapToLong(each -> bitOf(names, each.name())).sum();
+    long gone = gone(all, names, states, voters);
     // The failures that are tolerated are a share of the voters, which no other may use up.
-    long down = nonVotersDown(all, names, states);
+    long down = gone & ~voters;
+    int more = tolerated - Long.bitCount(gone & voters);
     boolean congested =
-        recent.covers(down, tolerated).isEmpty()
+        recent.covers(gone, more).isEmpty()
             || stating(names, states, LoadMonitor::isCpuBound).count() > Math.max(1, tolerated);
     Optional<Long> cover =
         congested
             ? new Graph(names, states, LinkState::getSilentList)
-                .covers(0, names.size() - 1).stream()
+                .covers(gone, names.size() - 1).stream()
                     .filter(set -> leavesMajority(all, set))
                     .min(likeliestFaultFirst)
-            : late.covers(down, tolerated).stream().min(likeliestFaultFirst);
+            : late.covers(gone, more).stream().min(likeliestFaultFirst);
     if (cover.isEmpty()) {
       return NONE;
     }
@@ -127,16 +130,21 @@ public record MembershipView(
     return excluded;
   }
 
-  /** Those that are silent to a peer, and of which no statement has come by any other way. */
-  private static long nonVotersDown(
-      List<Member> all, List<String> names, Collection<LinkState> states) {
-    return all.stream()
-        .filter(member -> !member.voter())
-        .map(Member::name)
-        .filter(name -> states.stream().noneMatch(state -> state.getName().equals(name)))
-        .filter(name -> states.stream().anyMatch(state -> state.getSilentList().contains(name)))
-        .mapToLong(name -> bitOf(names, name))
-        .sum();
+  /**
+   * Those that are silent to a peer, and of which no statement has come by any other way. They are
+   * left out even if fewer others would cover the late links, or one pause after two deaths would
+   * give a view of the dead. Voters count only while a majority is heard, since a coordinator that
+   * is cut off must blame itself.
+   */
+  private static long gone(
+      List<Member> all, List<String> names, Collection<LinkState> states, long voters) {
+    long heard = stating(names, states, _ -> true).reduce(0L, (a, b) -> a | b);
+    long silent =
+        states.stream()
+            .flatMap(state -> state.getSilentList().stream())
+            .mapToLong(name -> bitOf(names, name))
+            .reduce(0L, (a, b) -> a | b);
+    return silent & ~heard & (leavesMajority(all, ~heard) ? -1L : ~voters);
   }
 
   private static boolean isContent(LinkState state) {

@@ -81,6 +81,9 @@ final class Peer implements Connection.Listener {
 
   long lastLateMs = NEVER;
 
+  /** Since when its link has been late without a break; Long.MAX_VALUE if it is not late. */
+  long lateSinceMs = Long.MAX_VALUE;
+
   /** When it last lagged no more than a healthy peer may. */
   long promptMs = NEVER;
 
@@ -210,6 +213,11 @@ final class Peer implements Connection.Listener {
    */
   void excuseStall(long gapMs, long now) {
     silenceIgnoredUntilMs = heardMs < silenceIgnoredUntilMs ? silenceIgnoredUntilMs + gapMs : now;
+  }
+
+  /** Whether it has acknowledged a heartbeat that this node sent at that time or later. */
+  boolean hasAcknowledged(long sentMs) {
+    return acknowledgedMs >= sentMs;
   }
 
   /** Whether a heartbeat has come in so long, whoever stood still. */

@@ -76,6 +76,18 @@ class MembershipViewTest {
         .isEmpty();
   }
 
+  /** The third survivor has been paused, so its last statement is from before the deaths. */
+  @Example
+  void aPauseAfterTwoDeathsBringsNoDeadCoordinatorBack() {
+    assertThat(
+            view(
+                "abcde",
+                late("a", "cde").addSilent("d").addSilent("e"),
+                late("b", "cde").addSilent("d").addSilent("e"),
+                late("c", "")))
+        .isEqualTo("abc");
+  }
+
   @Example
   void oneThatAsksToStayOutDoesSoUnlessItIsNeeded() {
     LinkState.Builder resting = late("a", "").setAsksFor(Absence.HOLD_DOWN);
