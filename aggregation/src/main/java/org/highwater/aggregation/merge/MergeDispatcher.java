@@ -27,7 +27,6 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Scans;
@@ -128,16 +127,10 @@ public final class MergeDispatcher {
     /** Whether other participants may be waiting for their switches. */
     boolean isStanding;
 
-    /** How many switches it is sure to have. */
-    int switches;
-
     Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
       scanner = new Scanner(merge, precombiner, kept);
       isStanding = merge.request.hasAwaited();
-      switches =
-          (isStanding ? List.of(merge.request.getAwaited()) : merge.request.getSwitchesList())
-              .stream().mapToInt(ids -> SwitchSets.read(ids).cardinality()).sum();
     }
 
     Assembler assembler(int group) {
@@ -217,7 +210,6 @@ public final class MergeDispatcher {
       case RELEASE -> {
         roles.isStanding = false;
         roles.merge.released.complete(null);
-        roles.switches = message.getRelease().getSwitches();
         roles.scanner.decodeWithin(message.getRelease().getWithinMs());
       }
       case END -> roles.merge.stop();
@@ -370,11 +362,5 @@ public final class MergeDispatcher {
                     && roles.merge.request.getEpoch() == epoch
                     && !roles.merge.isStopped()
                     && among.containsAll(roles.merge.participants()));
-  }
-
-  /** Whether a merge of the epoch runs here that was asked for fewer switches than this. */
-  public boolean isMergingFewerThan(int switches, long epoch) {
-    return running.values().stream()
-        .anyMatch(roles -> roles.merge.request.getEpoch() == epoch && roles.switches < switches);
   }
 }

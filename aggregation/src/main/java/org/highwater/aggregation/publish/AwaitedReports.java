@@ -34,7 +34,7 @@ public final class AwaitedReports {
 
   private final AnswerLog log;
   private final Set<Long> settled = new HashSet<>();
-  private int outOfService;
+  private final BitSet outOfService = new BitSet();
 
   public AwaitedReports(AnswerLog log) {
     this.log = log;
@@ -47,7 +47,7 @@ public final class AwaitedReports {
       Catalog catalog, NavigableMap<Long, EpochReports> held, long currentEpoch, BitSet heard) {
     NavigableSet<Long> epochs = new TreeSet<>(held.headMap(currentEpoch, false).keySet());
     settled.clear();
-    outOfService = 0;
+    outOfService.clear();
     if (epochs.isEmpty()) {
       return;
     }
@@ -72,8 +72,9 @@ public final class AwaitedReports {
             });
     BitSet expected = catalog.enrolled().toBitSet();
     if (answered.size() >= ABSENT_EPOCHS) {
+      outOfService.or(expected);
+      outOfService.andNot(inService);
       expected.and(inService);
-      outOfService = catalog.enrolled().size() - expected.cardinality();
     }
     answered.forEach(
         (epoch, switches) -> {
@@ -103,8 +104,8 @@ public final class AwaitedReports {
     return switches;
   }
 
-  /** How many enrolled switches were out of service when last seen. */
-  public int outOfService() {
+  /** The enrolled switches that were out of service when last seen. Not a copy. */
+  BitSet outOfService() {
     return outOfService;
   }
 

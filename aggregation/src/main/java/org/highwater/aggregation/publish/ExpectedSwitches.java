@@ -67,6 +67,13 @@ public final class ExpectedSwitches {
     return !slow.notWorthWaitingFor(epoch, heard, catalog).isEmpty();
   }
 
+  /** A new set of those that were heard lately and are keeping up, whether slow or not. */
+  BitSet keepingUp() {
+    BitSet switches = keepingUp.apply(TimeBudget.EXPIRY_MS);
+    switches.andNot(lostSites.switches());
+    return switches;
+  }
+
   /** Whether many of these have not even delivered the epoch before. */
   boolean areManyAnEpochBehind(BitSet awaited, long epoch, Catalog catalog) {
     if (catalog.plan().activeIn(epoch - 1).isEmpty()) {

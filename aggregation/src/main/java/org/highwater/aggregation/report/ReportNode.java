@@ -18,6 +18,7 @@ import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.LostSites;
 import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.ReportLocations;
+import org.highwater.aggregation.publish.RevisionSafeguards;
 import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.publish.UnfinishedEpochs;
 import org.highwater.aggregation.publish.UnfinishedEpochs.Service;
@@ -111,6 +112,7 @@ public final class ReportNode {
   private final CutOffSwitches cutOff = new CutOffSwitches();
   private final AwaitedReports awaited;
   private final ReportLocations locations;
+  private final RevisionSafeguards safeguards;
   private final Ingest ingest;
   private final LostSites lostSites;
   private final EarlyDetector early;
@@ -170,6 +172,11 @@ public final class ReportNode {
             metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, slow, ingest.delivery());
     lostSites = new LostSites(mesh, fleet::lastSwitchesAt, fleet::keepingUpWithin);
+    ExpectedSwitches expected =
+        new ExpectedSwitches(mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin);
+    safeguards =
+        new RevisionSafeguards(
+            budget, mesh, store, locations, watermark, awaited, expected);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
@@ -185,7 +192,7 @@ public final class ReportNode {
             clock,
             time::nowMs,
             new MergeDispatcher.Meters(metrics));
-    merges = new MergeDispatcher(host, this::awaitsCopies);
+    merges = new MergeDispatcher(host, epoch -> safeguards.awaitsCopies(epoch, catalog));
     windows = host.windows();
     Gauge.builder("highwater.windows.memory", windows::memoryBytes)
         .description("What the panes of sliding windows are charged here")
@@ -199,8 +206,7 @@ public final class ReportNode {
             merges,
             locations,
             watermark,
-            new ExpectedSwitches(
-                mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin),
+            expected,
             fleet::switchesAt,
             on.random().split(),
             metrics);
@@ -272,7 +278,7 @@ public final class ReportNode {
       time.setInTouch(inTouch);
       time.setInstalledSwitches(installedSwitches());
       mesh.disks().setOwn(log.diskRoom());
-      safeguardRevisions();
+      safeguards.tick(catalog, saved);
       List<String> viewBefore = mesh.view().members();
       mesh.tick(
           watermark.firstOpenEpoch(),
@@ -324,46 +330,6 @@ public final class ReportNode {
   }
 
   /**
-   * An epoch that outlives its first answers lacks a switch, and its revision must not depend on
-   * the others staying alive. Once that lasts, the next epochs will most likely lack the switch
-   * too.
-   */
-  private void safeguardRevisions() {
-    boolean lasts = false;
-    for (EpochReports held : store.epochs().values()) {
-      long sinceCloseMs = time.nowMs() - Epochs.closeMs(held.epoch());
-      if (!watermark.awaitsAnswerOrSwitch(held.epoch())) {
-        continue;
-      }
-      lasts |= sinceCloseMs >= Epochs.DEADLINE_MS;
-      if (!held.toCopy().copiesAll()
-          && (lasts
-              || (sinceCloseMs >= budget.copyAllMs() && held.toCopy().isQuickToCopy())
-              || (sinceCloseMs >= 0 && willLackASwitch(held.epoch())))) {
-        held.toCopy().copyAll();
-      }
-      if (sinceCloseMs >= 0 && leavesOutASwitchInService(held.epoch())) {
-        saved.saveAhead(held);
-      }
-    }
-  }
-
-  /** First answers that are likely to be revised wait for spare copies, while there is time. */
-  private boolean awaitsCopies(long epoch) {
-    EpochReports held = store.epochs().get(epoch);
-    return held != null
-        && time.nowMs() - Epochs.closeMs(epoch) < budget.copyAllMs()
-        && !mesh.areLinksPaced()
-        && !mesh.isOverloaded()
-        && leavesOutASwitchInService(epoch)
-        && !mesh.hasCopied(held);
-  }
-
-  private boolean leavesOutASwitchInService(long epoch) {
-    return merges.isMergingFewerThan(catalog.enrolled().size() - awaited.outOfService(), epoch);
-  }
-
-  /**
    * Stops this node if a switch that came after the roll call shows the log to be an old one. Until
    * most switches have proven the time, such a log has given out no id and published nothing.
    */
@@ -390,11 +356,6 @@ public final class ReportNode {
     return switches.isEmpty()
         ? watermark.lastContributorsBefore(catalog, end)
         : DeviceSet.copyOf(switches);
-  }
-
-  private boolean willLackASwitch(long epoch) {
-    return epoch < watermark.firstOpenEpoch()
-        || merges.isMergingFewerThan(catalog.enrolled().size(), epoch);
   }
 
   /** Their spare copies are decoded while the switches are still finding their new homes. */
@@ -513,7 +474,7 @@ public final class ReportNode {
   }
 
   private boolean isDueForDisk(long epoch) {
-    return epoch < currentEpoch() && awaited.awaitsReports(epoch);
+    return safeguards.isDueForDisk(epoch, catalog);
   }
 
   private void addGossip(PeerHeartbeat.Builder heartbeat) {

@@ -19,7 +19,7 @@ import org.highwater.wire.frame.ReplicatedFrame;
  */
 public final class SavedReports {
   /** A slice has about 2 s to end before answers are committed, so 2 MB/s is enough for that. */
-  static final int SLICE_BYTES = 4 << 20;
+  public static final int SLICE_BYTES = 4 << 20;
 
   /** How many of an epoch's frames of each kind have been handed to the disk. */
   private static final class Saved {

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class PausedCoordinatorTest {
   private static final long FIRST = Epochs.at(Timeline.START_MS) + 3;
-  private static final int WATCHED_MS = 8_000;
+  private static final int WATCHED_MS = 12_000;
 
   /** The view loses the coordinator and regains it, or does not change at all. */
   @ParameterizedTest

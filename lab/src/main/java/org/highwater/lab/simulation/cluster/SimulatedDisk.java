@@ -23,6 +23,9 @@ final class SimulatedDisk implements ReportDisk {
 
   private int powerLosses;
 
+  /** How many writes it has been given. */
+  int saves;
+
   SimulatedDisk(Host host) {
     this.host = host;
   }
@@ -46,6 +49,7 @@ final class SimulatedDisk implements ReportDisk {
 
   @Override
   public void save(long epoch, Iterable<byte[]> records, Runnable onDone) {
+    saves++;
     host.after(
         WRITE_MS,
         () -> {

@@ -1,0 +1,168 @@
+package org.highwater.aggregation.publish;
+
+import java.util.BitSet;
+import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.store.EpochReports;
+import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.store.SavedReports;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+
+/**
+ * Decides when all the reports of a closed epoch are copied to their standbys and written to the
+ * disk. A revision needs every earlier contributor's report, so an epoch that must wait for a
+ * switch must not depend on the other switches and their homes staying alive.
+ *
+ * <p>That costs about as much as receiving the reports did, and most epochs of a large fleet lack a
+ * switch for a moment. So nothing is done while the lacking reports are about to come, or have come
+ * and only await their merge. Nor is a costly epoch copied or written while the coordinators are
+ * short of processors, since that would make the next epoch late too. See
+ * journal/twins-or-lazy-copies.md.
+ */
+public final class RevisionSafeguards {
+  /** How soon an epoch will have all of some switches in its answers. */
+  private enum Outlook {
+    /** Their reports are here, or are about to come. */
+    SOON,
+    /** Some switch is connected, but later than it usually is. */
+    DOUBTFUL,
+    /** Some switch is away or far behind, or the epoch has waited for long. */
+    DISTANT
+  }
+
+  private final TimeBudget budget;
+  private final PeerMesh mesh;
+  private final ReportStore store;
+  private final ReportLocations locations;
+  private final EpochWatermark watermark;
+  private final AwaitedReports awaited;
+  private final ExpectedSwitches expected;
+
+  public RevisionSafeguards(
+      TimeBudget budget,
+      PeerMesh mesh,
+      ReportStore store,
+      ReportLocations locations,
+      EpochWatermark watermark,
+      AwaitedReports awaited,
+      ExpectedSwitches expected) {
+    this.budget = budget;
+    this.mesh = mesh;
+    this.store = store;
+    this.locations = locations;
+    this.watermark = watermark;
+    this.awaited = awaited;
+    this.expected = expected;
+  }
+
+  /** Starts the copies that are due, and writes a small epoch ahead of its first answers. */
+  public void tick(Catalog catalog, SavedReports saved) {
+    // Once an epoch has waited past its deadline, the next ones will most likely wait too.
+    boolean lasts = false;
+    for (EpochReports held : store.epochs().values()) {
+      long epoch = held.epoch();
+      long sinceCloseMs = sinceCloseMs(epoch);
+      if (!watermark.awaitsAnswerOrSwitch(epoch) || !isAffordable(held)) {
+        continue;
+      }
+      lasts =
+          lasts
+              || (sinceCloseMs >= Epochs.DEADLINE_MS
+                  && outlook(epoch, catalog, catalog.enrolled().toBitSet()) != Outlook.SOON);
+      if (!held.toCopy().copiesAll() && (lasts || isDueForCopies(held, catalog))) {
+        held.toCopy().copyAll();
+      }
+      if (sinceCloseMs >= 0 && sinceCloseMs < Epochs.DEADLINE_MS && mayWait(epoch, catalog)) {
+        saved.saveAhead(held);
+      }
+    }
+  }
+
+  private boolean isDueForCopies(EpochReports held, Catalog catalog) {
+    long epoch = held.epoch();
+    if (sinceCloseMs(epoch) < 0) {
+      return false;
+    }
+    // After a later failure, the switches could not send their frames again by the cutoff.
+    boolean isLate =
+        sinceCloseMs(epoch) >= budget.copyAllMs()
+            && watermark.isClosing(mesh.time().nowMs())
+            && epoch == Epochs.at(mesh.time().nowMs()) - 1;
+    return (isLate && held.toCopy().isQuickToCopy())
+        || switch (outlook(epoch, catalog, catalog.enrolled().toBitSet())) {
+          case SOON -> false;
+          case DOUBTFUL -> !isLate;
+          case DISTANT -> true;
+        };
+  }
+
+  /** Whether the epoch is to be written, if it is held. */
+  public boolean isDueForDisk(long epoch, Catalog catalog) {
+    EpochReports held = store.epochs().get(epoch);
+    return held != null
+        && sinceCloseMs(epoch) >= 0
+        && awaited.awaitsReports(epoch)
+        && isAffordable(held)
+        && mayWait(epoch, catalog);
+  }
+
+  /** First answers that are likely to wait for a revision wait for copies, while there is time. */
+  public boolean awaitsCopies(long epoch, Catalog catalog) {
+    EpochReports held = store.epochs().get(epoch);
+    return held != null
+        && sinceCloseMs(epoch) >= 0
+        && sinceCloseMs(epoch) < budget.copyAllMs()
+        && !mesh.areLinksPaced()
+        && !mesh.isOverloaded()
+        && isAffordable(held)
+        && mayWait(epoch, catalog)
+        && !mesh.hasCopied(held);
+  }
+
+  /** A switch that is out of service is not likely to bring a revision. */
+  private boolean mayWait(long epoch, Catalog catalog) {
+    BitSet inService = without(catalog.enrolled().toBitSet(), awaited.outOfService());
+    return outlook(epoch, catalog, inService) != Outlook.SOON;
+  }
+
+  private Outlook outlook(long epoch, Catalog catalog, BitSet switches) {
+    long sinceCloseMs = sinceCloseMs(epoch);
+    if (sinceCloseMs >= Epochs.REVISION_MS || !mesh.hasMajority()) {
+      return Outlook.DISTANT;
+    }
+    BitSet whole = locations.whole(epoch, mesh.view().members());
+    BitSet lacking = without(switches, whole);
+    if (lacking.isEmpty()) {
+      return Outlook.SOON;
+    } else if (!without(lacking, expected.keepingUp()).isEmpty()) {
+      return Outlook.DISTANT;
+    }
+    // A switch that keeps up and is not awaited is known to be slow, and has until the deadline.
+    if (sinceCloseMs < budget.copyAllMs()
+        || (sinceCloseMs < Epochs.DEADLINE_MS
+            && expected.awaited(epoch, catalog, whole).isEmpty())) {
+      return Outlook.SOON;
+    }
+    // Peers drop an epoch that has every switch in its answers a moment before this node does.
+    if (without(switches, watermark.contributors(catalog, epoch)).isEmpty()) {
+      return Outlook.SOON;
+    }
+    return sinceCloseMs < Epochs.DEADLINE_MS ? Outlook.DOUBTFUL : Outlook.DISTANT;
+  }
+
+  private static BitSet without(BitSet switches, BitSet others) {
+    BitSet rest = (BitSet) switches.clone();
+    rest.andNot(others);
+    return rest;
+  }
+
+  private boolean isAffordable(EpochReports held) {
+    return held.ownBytes() < SavedReports.SLICE_BYTES
+        || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches());
+  }
+
+  private long sinceCloseMs(long epoch) {
+    return mesh.time().nowMs() - Epochs.closeMs(epoch);
+  }
+}

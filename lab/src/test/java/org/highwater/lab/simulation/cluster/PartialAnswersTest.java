@@ -1,0 +1,89 @@
+package org.highwater.lab.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a late switch costs in spare copies and writes. Seed 4 has three coordinators, and 7 five. */
+@Tag("slow")
+class PartialAnswersTest {
+  private static final long FIRST = Epochs.at(Timeline.START_MS) + 6;
+
+  private final Timeline timeline = new Timeline(null);
+  private SimulatedCluster cluster;
+
+  /** The switch is known to be slow once it has been late twice. */
+  @Test
+  void anAnswerThatLacksASlowSwitchHasNobodysReportsCopiedOrWritten() {
+    start(Scenario.FLOODED_FLEET, 1, FIRST - 3);
+    for (long epoch = FIRST - 3; epoch <= FIRST; epoch++) {
+      timeline.at(Epochs.closeMs(epoch) - 50, () -> cluster.switches.get(7).pause(1_500));
+    }
+    timeline.runUntil(Epochs.closeMs(FIRST) - 100);
+    double copiedBefore = copiedBytes();
+    int savesBefore = saves();
+    timeline.runUntil(Epochs.closeMs(FIRST + 1) - 100);
+
+    long query = cluster.seen.queries.keySet().iterator().next();
+    assertThat(cluster.seen.revisions(query, FIRST))
+        .extracting(revision -> revision.contributors().contains(7))
+        .containsExactly(false, true);
+    assertThat(copiedBytes()).isEqualTo(copiedBefore);
+    assertThat(saves()).isEqualTo(savesBefore);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void aSwitchThatStaysAwayHasEverybodysReportsCopiedAndWritten(long seed) {
+    start(Scenario.STANDARD, seed, FIRST);
+    double copiedBefore = copiedBytes();
+    int savesBefore = saves();
+    timeline.runUntil(Epochs.closeMs(FIRST) - 100);
+    cluster.switches.get(2).pause(20_000);
+    timeline.runUntil(Epochs.closeMs(FIRST) + 1_500);
+
+    assertThat(copiedBytes()).isGreaterThan(copiedBefore);
+    assertThat(saves()).isGreaterThan(savesBefore);
+  }
+
+  /** Each of the three coordinators takes in 8 MB an epoch. */
+  @Test
+  void largeEpochsAreWrittenOnlyOnceAShortageOfProcessorsHasEnded() {
+    start(Scenario.FULL_LINKS, 4, FIRST);
+    for (int atMs = 0; atMs < 15_000; atMs += 1_250) {
+      timeline.after(atMs, () -> cluster.coordinatorHosts().forEach(host -> host.pause(220)));
+    }
+    timeline.runUntil(Epochs.startMs(FIRST + 1));
+    int savesBefore = saves();
+    cluster.switches.get(2).pause(40_000);
+    timeline.runUntil(Epochs.startMs(FIRST + 3));
+    assertThat(saves()).isEqualTo(savesBefore);
+
+    timeline.runUntil(Epochs.startMs(FIRST + 6));
+    assertThat(saves()).isGreaterThan(savesBefore);
+  }
+
+  private void start(Scenario scenario, long seed, long untilEpoch) {
+    SplittableRandom random = new SplittableRandom(seed);
+    cluster = new SimulatedCluster(scenario, timeline, random.split());
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    cluster.narrowLinks(100, host -> host.outbound);
+    timeline.runUntil(Epochs.startMs(untilEpoch));
+  }
+
+  private double copiedBytes() {
+    return cluster.seen.metrics.stream()
+        .mapToDouble(each -> each.get("highwater.peer.sent.bytes").counter().count())
+        .sum();
+  }
+
+  private int saves() {
+    return cluster.coordinators.stream().mapToInt(each -> each.disk.saves).sum();
+  }
+}
