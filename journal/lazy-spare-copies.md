@@ -12,7 +12,7 @@ A copy has two uses. After a failure it saves the switch from sending a frame ag
 `CopyQueue` holds back what a switch could send again within one window of its pacer: 225 kB, less half of its epoch, since up to that much leaves in the last second.
 So an epoch under 150 kB is not copied, and one over 450 kB is copied whole. The size is the larger of this epoch's so far and the last one's. A switch that is new at a home is copied whole.
 
-Everything is copied as soon as a merge begins without some enrolled switch, or when the epoch is unanswered after 1 s. While an epoch is held past its deadline, later ones are copied as they come.
+[Since then](twins-or-lazy-copies.md), a switch that is about to report has nothing copied. At first, everything was copied as soon as a merge began without some enrolled switch, or when the epoch was unanswered after 1 s. While an epoch is held past its deadline, later ones are copied as they come.
 
 | recorded traffic | bytes from switches under 160 kB |
 | --- | ---: |

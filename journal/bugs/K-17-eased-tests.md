@@ -35,6 +35,8 @@ These conditions are the contract's own:
 - `lab check` cannot see when a report arrives, so it gives a held switch the 10 s that a full send buffer takes at 2 Mbps. The simulation counts from the arrival itself.
 
 A switch sent its late epochs oldest first. So a report that a killed home had had whole waited behind an earlier outage's backlog, for 19 s in seed 25. Such a report now goes first (`SendBuffer.next`).
+Seed 25 failed again when [the view](../one-change-for-a-pause.md) and [the copies](../twins-or-lazy-copies.md) changed its timing, though with neither change alone. An epoch of the backlog had arrived just before the second outage too, and was sent again first, for 5 s.
+Of the reports that had arrived, those of the last 30 s now go first.
 Sending all recent epochs first was not done: a window that is revised before its earlier epochs [keeps their gaps](W-207-window-revisions-out-of-order.md).
 
 On `FULL_LINKS`, none of 150 seeds with all kinds of fault now has a late revision, and one of 110 in which all coordinators are killed, for two of 40 before.
