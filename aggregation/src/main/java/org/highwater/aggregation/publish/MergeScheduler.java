@@ -539,7 +539,7 @@ public final class MergeScheduler {
     Trigger trigger = timing.trigger(epoch, catalog, available);
     Attempt prepared = prepared(state, available);
     if (trigger != null && prepared != null) {
-      release(epoch, prepared, trigger, available, now);
+      release(epoch, prepared, trigger, now);
     } else if (trigger != null) {
       List<PlannedQuery> queries = unanswered(epoch, catalog);
       start(epoch, state, trigger, queries, new Reports(available), epoch - 1, now);
@@ -634,18 +634,16 @@ public final class MergeScheduler {
       LOG.debug("Withdrew the merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
       end(state, attempt);
     } else if (trigger != null) {
-      release(epoch, attempt, trigger, needed, now);
+      release(epoch, attempt, trigger, now);
     }
   }
 
-  private void release(long epoch, Attempt attempt, Trigger trigger, BitSet switches, long now) {
+  private void release(long epoch, Attempt attempt, Trigger trigger, long now) {
     attempt.stage = Stage.RUNNING;
     attempt.startedMs = now;
     count(trigger);
     Release.Builder release =
-        Release.newBuilder()
-            .setWithinMs(timing.timeToDecodeMs(epoch))
-            .setSwitches(switches.cardinality());
+Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
   }
 
