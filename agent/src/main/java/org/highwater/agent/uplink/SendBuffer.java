@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.highwater.core.plan.Budgets;
-import org.highwater.core.time.Epochs;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.EpochMasks;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
@@ -217,8 +217,8 @@ final class SendBuffer {
   /**
    * An epoch with a frame to send: first those that can still be on time, then those that had
    * arrived once, whose revision is due sooner than a backlog's, and last those that only another
-   * switch's revision needs. Of those that had arrived, the last 30 s go first, since the older ones
-   * were a backlog themselves. Null if none has.
+   * switch's revision needs. Of those that had arrived, the last 30 s go first, since the older
+   * ones were a backlog themselves. Null if none has.
    */
   @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
     Held next = firstUnsent(epochs.tailMap(firstTimelyEpoch, true), held -> !held.answered);

@@ -193,8 +193,8 @@ final class FailureDetector {
 
   /**
    * Whether a late peer has yet to hear that it is late, from this node and from the others that
-   * found so in the same heartbeat. Its link stays late until then. Otherwise a peer that wakes from
-   * a pause would be back in the view for a moment, until it had asked for its hold-down.
+   * found so in the same heartbeat. Its link stays late until then. Otherwise a peer that wakes
+   * from a pause would be back in the view for a moment, until it had asked for its hold-down.
    */
   private static boolean isUnaware(Peer peer) {
     return peer.lateSinceMs != Long.MAX_VALUE

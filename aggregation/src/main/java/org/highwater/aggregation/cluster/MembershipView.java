@@ -66,7 +66,8 @@ public record MembershipView(
             .thenComparingInt(late::accusationsBy)
             .thenComparing(Comparator.reverseOrder());
     int tolerated = Placement.failuresTolerated(all);
-    long voters = all.stream().filter(Member::voter).mapToLong(each -> bitOf(names, each.name())).sum();
+    long voters =
+        all.stream().filter(Member::voter).mapToLong(each -> bitOf(names, each.name())).sum();
     long gone = gone(all, names, states, voters);
     // The failures that are tolerated are a share of the voters, which no other may use up.
     long down = gone & ~voters;

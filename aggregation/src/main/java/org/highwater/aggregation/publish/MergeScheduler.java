@@ -642,8 +642,7 @@ public final class MergeScheduler {
     attempt.stage = Stage.RUNNING;
     attempt.startedMs = now;
     count(trigger);
-    Release.Builder release =
-Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
+    Release.Builder release = Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
   }
 

@@ -24,7 +24,6 @@ import org.highwater.aggregation.publish.UnfinishedEpochs;
 import org.highwater.aggregation.publish.UnfinishedEpochs.Service;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
-import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.SavedReports;
@@ -175,8 +174,7 @@ public final class ReportNode {
     ExpectedSwitches expected =
         new ExpectedSwitches(mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin);
     safeguards =
-        new RevisionSafeguards(
-            budget, mesh, store, locations, watermark, awaited, expected);
+        new RevisionSafeguards(budget, mesh, store, locations, watermark, awaited, expected);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);

@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a late switch costs in spare copies and writes. Seed 4 has three coordinators, and 7 five. */
+/**
+ * What a late switch costs in spare copies and writes. Seed 4 has three coordinators, and 7 five.
+ */
 @Tag("slow")
 class PartialAnswersTest {
   private static final long FIRST = Epochs.at(Timeline.START_MS) + 6;
