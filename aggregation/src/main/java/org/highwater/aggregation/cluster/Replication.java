@@ -108,7 +108,6 @@ final class Replication {
             switch (copy) {
               case WANTED -> cursor.wanted;
               case REPAIR -> cursor.repairs;
-              case 0 -> reports.firstCopies();
               default -> reports.toCopy().frames();
             };
         int[] next = cursor.next;
@@ -168,7 +167,7 @@ final class Replication {
   boolean hasCopied(EpochReports reports) {
     Cursor cursor = cursors.get(reports);
     return cursor != null
-        && cursor.next[0] == reports.firstCopies().size()
+        && cursor.next[0] == reports.toCopy().frames().size()
         && inFlight.stream().noneMatch(each -> each.cursor() == cursor && each.copy() == 0);
   }
 

@@ -4,14 +4,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
 import java.util.List;
-import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
-import org.highwater.aggregation.store.Twin;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.time.TimeBudget;
-import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.frame.ReplicatedFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -147,12 +144,6 @@ final class SpareCopies {
     peer.copyRate.received.add(message.length, now);
     ReplicatedFrame copy = ReplicatedFrame.read(message);
     store.add(copy.device(), copy.incarnation(), copy.certificate(), copy.frame(), false);
-    if (Twin.CHOSEN == Twin.DECODED && switchHolders.of(copy.device()).indexOf(name) == 1) {
-      EpochReports held = store.epochs().get(FrameHead.read(copy.frame()).epoch());
-      if (held != null) {
-        held.twin(copy.device());
-      }
-    }
     peer.spareNumber = Math.max(peer.spareNumber, copy.number());
   }
 

@@ -48,7 +48,6 @@ public final class EpochReports {
   private final CopyQueue toCopy = new CopyQueue();
   private final BitSet whole = new BitSet();
   private final BitSet own = new BitSet();
-  private final BitSet twinned = new BitSet();
   private final BitSet excused = new BitSet();
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private int chunkUsed;
@@ -106,8 +105,6 @@ public final class EpochReports {
     if (own.get(device)) {
       framesToDecode.add(frame);
       ownBytes += message.length;
-    } else if (twinned.get(device)) {
-      framesToDecode.add(frame);
     }
     if (fromSwitch) {
       takeOver(device);
@@ -180,25 +177,10 @@ public final class EpochReports {
     }
   }
 
-  /** Has the switch's spare copies decoded as they come. */
-  public void twin(int device) {
-    if (!twinned.get(device) && runs.containsKey(device)) {
-      twinned.set(device);
-      runs.get(device).forEach(run -> framesToDecode.addAll(run.frames()));
-    }
-  }
-
-  /** The frames that a switch's first standby is to have. Not a copy. */
-  public List<StoredFrame> firstCopies() {
-    return Twin.CHOSEN == Twin.NONE ? toCopy.frames() : ownFrames;
-  }
-
   private void takeOver(int device) {
     if (!own.get(device)) {
       own.set(device);
-      if (!twinned.get(device)) {
-        runs.get(device).forEach(run -> framesToDecode.addAll(run.frames()));
-      }
+      runs.get(device).forEach(run -> framesToDecode.addAll(run.frames()));
       ownBytes += bytesByDevice.get(device);
       version += whole.get(device) ? 1 : 0;
     }
