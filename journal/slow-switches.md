@@ -34,3 +34,10 @@ A switch that has told nothing of the epoch is awaited, unless it told nothing o
 A client of real processes cannot see a seal, so the fault tests excuse no switch for being slow.
 
 The recorded scenarios used to ask for any 99.9% of the switches. They now ask for all but the slow ones.
+
+## What has been run
+
+In the simulation, 3,000 switches go without a small one that is 1 s late from its third epoch on, have it in a revision within a second of its seal, and wait for it again once a flooded switch is slow too.
+
+One recorded run of 1,000 switches on five coordinators, with one always 1.5 s late, failed on a machine at a load of 52. None of its 8,982 answers and revisions was wrong, and the slow switch was left out. But the waits were 0.8 to 1.6 s, and one epoch fell to the last resort.
+Besides the load, first answers that lacked a switch then still waited for copies of all reports, which [they no longer do](twins-or-lazy-copies.md) for a slow one. What a slow switch now adds to the wait and the processor time has not been measured.
