@@ -12,7 +12,8 @@ The mix needs more of a full link's switch than its budgets hold. In a small fle
 
 ## Fix
 
-None has been tried. Proposed: divide counting among threads by key, as for [K-46](K-46-live-full-link-falls-behind.md), and make counters cheaper.
+[Pricing the real start](../pricing-the-start.md) took six captured links from 259 to 357, against 397 replayed. It does nothing for the rest, which is refused for counters and for the mean of the processor.
+Proposed: divide counting among threads by key, as for [K-46](K-46-live-full-link-falls-behind.md), and make counters cheaper.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # S-102. A flood of small packets overloads a switch inside every envelope
 
-**Open.** A flood of over 5 million small packets a second at one switch (half that without helper threads, and fewer if it matches many narrowly filtered queries, or many prefix lists are in use) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
+**Open.** A flood of over 5 million small packets a second at one switch (half that without helper threads, and fewer if it matches many narrowly filtered queries, or many prefix lists are in use) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true. Shares of the whole traffic now mostly escape.
 
 ## How it showed
 
@@ -51,10 +51,13 @@ It cannot be promised, since the flood may stop just afterwards. Nor is it enoug
 An envelope must cover today's bytes. On a full link those allow 312 million packets of 40 bytes a second, and a switch reads about 43 million, whatever it samples.
 So a price without a limit would refuse every sum of bytes on any link of over 7 Gbps, at the default headroom. Between the two figures it is a trade against the 500 queries, as the table shows, and only a faster switch ([K-49](K-49-full-links-carry-fewer-queries.md)) moves either.
 
+Confining a flood does not replace the reserve either. It sheds what is beyond its envelope, and these sums are inside theirs. One share of 1% within 10% samples every packet of a flood of up to 7 million, at any presumption.
+
 ## Test
 
 In `InsideEnvelopeTest`, `aFloodOfSmallPacketsIsCountedInTimeAsAsked` and `anIdleNetworkPromisesNoMorePacketsThanASwitchHasTimeFor` fail without the fix. They run the real meter on a virtual thread that takes admission's prices.
-The first replaces a marked test of the same flood, which asked admission about twice that flood and did not time the switch. `soIsOneThatComesInHalfASecond`, at 24 million packets a second, is marked as expected to fail.
+The first replaces a marked test of the same flood, which asked admission about twice that flood and did not time the switch. The same flood in half a second, at 24 million packets a second, passes since [a flooded switch presumes half](../confining-a-flood.md).
+For shares of the matching traffic it still fails, and `sharesOfMatchedBytesAreCountedInTimeThroughAFloodThatComesInHalfASecond` is marked so.
 
 ## Cost
 
