@@ -59,11 +59,30 @@ Every answer had every switch and equalled the recording's. In all twelve epochs
 So the target of 500 ms was missed by 200 ms there. In a typical epoch of the last row, the last aggregator began at 83 ms and had decoded at 144. The totals were in at 440, the answers committed at 597, and read at 708.
 Six trips are 270 ms of that. From the declarations' arrival to the totals took 170 to 260 ms, of which 90 are trips.
 
-The product's code gained 1,016 lines and lost 291.
+On a quiet machine, with 4,000 switches, three coordinators and eight calm epochs, all three steps together gave these medians and worst waits. They were not alternated with the old code.
+
+| | median | worst |
+| --- | ---: | ---: |
+| one site | 234 | 309 |
+| three sites, CUBIC with no slow start after idle | 447 | 490 |
+| the same with BBR | 527 | 802 |
+| three sites, BBR on a stock kernel | 797 | 1,213 |
+
+One site misses its target of 180 ms. It has no trips to save, so what is left there is work.
+
+## A storm
+
+`lab bench storm-up --profile kestrel,switches=1000 --recorded --smooth --fault kill-two` passed once in one site, at a load of 50 to 80. Every measured epoch had every switch. The epoch of the kill was read at 1,551 ms and the others at 656 to 1,522, so the target of 1 s was missed there.
+
+- After the kill, the second merge stood at 715 ms, when the last switch had its new home.
+- All twelve groups were sketched again in four epochs of the storm's twelve, beginning with its first. In each of the other eight, one group was. We did not find out which test of `ScanGuesses.suits` that scan fails. Across sites it would cost every storm epoch two trips.
+- The first epoch of the warm-up had only 80% of the switches, and some answers of the last resort. Its cold merge had not ended after 2.1 s, when one coordinator was late for a moment and a second merge began without it. That epoch was small, so [the rule for flapping views](#a-view-that-flaps) did not apply.
+
+The three steps added 1,016 lines to the product and removed 291.
 
 ## Coupons ahead of the close: not built
 
-The prototype gained 4 ms by it on links with room, and 400 ms only under BBR, whose probing shrinks the window. It needs a reducer to hold parts across the close, and a second way for counts to arrive. We did not measure it again.
+The prototype gained 4 ms by it on links with room, and 400 ms only under BBR, whose probing shrinks the window. It needs a reducer to hold parts across the close, and a second way for counts to arrive. We did not measure it again. It may yet pay on lossy links, where the 41 MB of counts made CUBIC take 2.7 to 9 s at one packet lost in 10,000.
 
 ## Provisional merges: not quite needless
 
