@@ -11,7 +11,7 @@ Since first answers no longer wait for [slow switches](slow-switches.md), that w
 
 ## The comparison
 
-Commit TWIN_COMMIT has three designs, chosen by `-Dhighwater.twin`. In all three, the second standby gets lazy copies. The twin's rows lie among its own, and a merge counts only the switches of its share.
+Commit `63984fcf` has three designs, chosen by `-Dhighwater.twin`. In all three, the second standby gets lazy copies. The twin's rows lie among its own, and a merge counts only the switches of its share.
 
 Each ran `lab bench storm-up --profile kestrel,switches=1000 --recorded --smooth --fault kill-two` once, with 408 queries and seed 1, on 24 cores of a shared 32-core machine.
 Other work had a lower priority, but the load was 60 to 165, and 1.7% was stolen. The code was that of before the standing merge. Times are from the close, and the kill is 50 ms before it.

@@ -115,19 +115,23 @@ class SendBufferTest {
     }
 
     /**
-     * Timely epochs go first, then those that a home has had whole, and otherwise the oldest frame
-     * does.
+     * Timely epochs go first, then those that a home has had whole, beginning with the last six,
+     * and otherwise the oldest frame does.
      */
+    int turnOf(long epoch, long firstTimely) {
+      if (epoch >= firstTimely) {
+        return 0;
+      }
+      return !sentWhole.contains(epoch) ? 3 : epoch >= firstTimely - 6 ? 1 : 2;
+    }
+
     void send() {
       long firstTimely = openEpoch - random.nextInt(2);
       boolean timelyOnly = random.nextBoolean();
       Optional<Frame> expected =
           model.stream()
               .filter(each -> !each.sent && (!timelyOnly || each.epoch >= firstTimely))
-              .min(
-                  Comparator.comparing(
-                      each ->
-                          each.epoch >= firstTimely ? 0 : sentWhole.contains(each.epoch) ? 1 : 2));
+              .min(Comparator.comparing(each -> turnOf(each.epoch, firstTimely)));
       SendBuffer.Held held = buffer.next(firstTimely, timelyOnly);
       assertThat(held != null).isEqualTo(expected.isPresent());
       if (held != null) {
