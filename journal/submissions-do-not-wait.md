@@ -92,3 +92,6 @@ The last run logged each step of its 1,000 submissions:
 
 So the 500 one by one are limited by two commits of 70 to 100 ms each, and not by admission, which had 13% of the coordinators' processor time. Compilers had 23%.
 The next step is in the log: 575 admitted queries caused 1,283 entries that confirm a delivery, since each coordinator sends its own.
+
+One traced run had 2,000 switches on 24 cores, at a load of up to 96. The batch took 10.1 s: 0.6 before its first draft, 5.3 in six drafts on one thread that got about half a core, 1.8 in their commits, and the other 2.2 after the last.
+Single submissions took 618 ms at the median. Of that the statistics took 8 ms, assessing 9 and saving 31, and the switches' confirmation 521. Three assessments of 22 took over 700 ms, probably in pricing the batch's queries again on another coordinator.
