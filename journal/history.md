@@ -40,6 +40,27 @@ The table has each width as a multiple of 6.1 standard deviations to each side, 
 So admission now has a kept query of labels count every sample, where that is cheap: 2,064 counters for 2,048 labels. The target of 1.3 is met from about 1,000 samples a step on, and missed below that.
 Keys that are not labels still get the first row. I did not measure what picking a tilt for each size of key gains by itself.
 
+## Size and speed
+
+`HistoryBench` puts 400 days of 2,000 labels on three real coordinators, under eight generated switches and 20 kept queries in the first run, or 9 in the second. All processes shared four cores of a machine whose load average was over 60, so these times are upper bounds.
+The labels are random letters, and one in a hundred is absent from each step, so no two steps share their column of keys.
+
+| | target | first run: heaps, and the quick compiler only | second run: quickselect, and the full compiler |
+| --- | --- | --- | --- |
+| on disk | 1 GB | 911 MB | 911 MB |
+| a day's plot, five-minute steps, top 24 | 300 ms | 265, 218, 230 ms | 441, 396, 260 ms |
+| a month's 95th percentile of all | 2 s | 6.2, 6.1, 8.7 s | **3.8, 3.5, 2.9 s** |
+| a month's median of all | | over 30 s | 4.5, 4.0, 3.0 s |
+| 399 days in steps of a day | | | 2.8, 2.2, 2.4 s |
+| the refusal of a month with all keys | quick | | 0.3 to 0.5 s |
+
+I first kept each key's largest values in a binary heap, and guessed that its cache misses would not matter. There are 4,000 heaps, of up to 35 kB each. The two changes between the runs were not timed apart.
+**The percentile misses its target here,** and has not been timed on a quiet machine. It takes only a little longer than the 399 days, which read about as many keys and select nothing, so decoding is what is left. Steps could be decoded on several threads.
+
+With an empty disk, a coordinator was ready after 7.6 s, and had copied 1.8 GB after 52 s. The slowest of 100 answers meanwhile reached a client 265 ms after its close.
+In the first run it copied 10.9 GB in about 305 s. **20 of 1,240 answers were late then,** which is as many as one epoch has, by up to 7.7 s after the close. The returning coordinator also lost touch with the majority once.
+I do not know whether the copying or the overloaded machine caused that, since the run's logs were deleted before I looked. It needs a run on a quiet machine.
+
 ## What the overview lost
 
 Its top panels had 30 s windows, which a kept query cannot have. At 33 Gbps of samples, that raises their threshold from 800 Mbps to 4 Gbps ([the figures](overview.md#the-window-and-the-epsilon)), so smaller keys appear only with the first minute's step. At 850 Gbps the threshold is the same.
@@ -48,3 +69,5 @@ Keeping both kinds would have doubled the overview's queries. The page leaves th
 ## Tests
 
 `SeriesThroughFaultsTest` keeps every sum of four simulated scenarios, and holds each point to exact counts on 12 seeds of each. It passed at its first run, as did `SeriesIT` on real processes. The recipe for Grafana has not been tried against a running Grafana.
+
+The work added about 4,150 lines of product code, and removed 170.

@@ -84,7 +84,7 @@ final class Workers implements AutoCloseable {
       // for a scrape or a history, each in a few copies.
       case WRITING -> new Workers("api-writer", 4, 2, 3, () -> {});
       case LISTING -> new Workers("api-lister", 1, 1, 1, () -> {});
-      // A percentile may take 200 MB while it is computed.
+      // A percentile may take 250 MB while it is computed.
       case SERIES -> new Workers("api-series", 2, 1, 2, () -> {});
       case SCRAPING -> new Workers("api-scraper", 2, 1, 2, () -> {});
     };

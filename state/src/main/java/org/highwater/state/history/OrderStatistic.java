@@ -1,27 +1,29 @@
 package org.highwater.state.history;
 
-import java.util.Arrays;
-
 /**
- * Finds the kth smallest of n values that come one by one. It keeps a binary heap of only those
- * between that one and the nearer end, so a 95th percentile takes a twentieth of the memory.
+ * Finds the kth smallest of n values that come one by one. It keeps only those between that one and
+ * the nearer end, so a 95th percentile takes a small part of the memory. Values are appended, and a
+ * full buffer is cut down by quickselect (Hoare, 1961), which misses the cache far less than a
+ * heap.
  */
 final class OrderStatistic {
-  /** 1 if it keeps the largest values, and -1 if the smallest, which it then negates. */
+  /** 1 if it keeps the smallest values, and -1 if the largest, which it then negates. */
   private final double sign;
 
-  private final double[] heap;
+  private final int kept;
+  private final double[] values;
+  private int size;
 
-  /** The heap's root, which most values need only be compared with. */
-  private double least = Double.NEGATIVE_INFINITY;
+  /** At least {@link #kept} values so far were this or less, so no larger one matters. */
+  private double edge = Double.POSITIVE_INFINITY;
 
   /**
    * @param rank k, from 1
    */
   OrderStatistic(int rank, int count) {
-    heap = new double[kept(rank, count)];
-    sign = heap.length == rank ? -1 : 1;
-    Arrays.fill(heap, least);
+    kept = kept(rank, count);
+    sign = kept == rank ? 1 : -1;
+    values = new double[kept + kept / 2 + 1];
   }
 
   static int kept(int rank, int count) {
@@ -30,24 +32,45 @@ final class OrderStatistic {
 
   void add(double value) {
     double signed = sign * value;
-    if (signed <= least) {
-      return;
-    }
-    int at = 0;
-    for (int child = 1; child < heap.length; child = 2 * at + 1) {
-      child += child + 1 < heap.length && heap[child + 1] < heap[child] ? 1 : 0;
-      if (heap[child] >= signed) {
-        break;
+    if (signed < edge) {
+      values[size++] = signed;
+      if (size == values.length) {
+        cutDown();
       }
-      heap[at] = heap[child];
-      at = child;
     }
-    heap[at] = signed;
-    least = heap[0];
   }
 
   /** Call it once all n values are added. */
   double value() {
-    return sign * least;
+    if (size > kept || edge == Double.POSITIVE_INFINITY) {
+      cutDown();
+    }
+    return sign * edge;
+  }
+
+  private void cutDown() {
+    int wanted = kept - 1;
+    for (int low = 0, high = size - 1; low < high; ) {
+      double pivot = values[(low + high) >>> 1];
+      int left = low;
+      int right = high;
+      while (left <= right) {
+        while (values[left] < pivot) {
+          left++;
+        }
+        while (values[right] > pivot) {
+          right--;
+        }
+        if (left <= right) {
+          double moved = values[left];
+          values[left++] = values[right];
+          values[right--] = moved;
+        }
+      }
+      low = right < wanted ? left : low;
+      high = wanted < left ? right : high;
+    }
+    edge = values[wanted];
+    size = kept;
   }
 }

@@ -32,7 +32,7 @@ public final class SeriesReader {
   /** In one reply, which then has about 24 MB. */
   private static final int MAX_LISTED_KEYS = 300_000;
 
-  /** These three hold a percentile to about 200 MB of memory and a few seconds. */
+  /** These three hold a percentile to about 250 MB of memory and a few seconds. */
   private static final int MAX_DIFFERENT_KEYS = 200_000;
 
   private static final long MAX_KEPT_VALUES = 10_000_000;

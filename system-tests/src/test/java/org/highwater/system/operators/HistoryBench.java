@@ -68,8 +68,7 @@ class HistoryBench {
     Cluster cluster =
         Cluster.up(
             new LabSpec(directory.resolve("lab"), new SwitchTraffic.Generated(workload))
-                .switchesPerProcess(8)
-                .lightLoad());
+                .switchesPerProcess(8));
     try (Operator operator = new Operator(cluster);
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
       client.putList("customers", customers());
@@ -198,7 +197,7 @@ class HistoryBench {
 
   private static void time(Operator operator, String path) throws InterruptedException {
     StringBuilder times = new StringBuilder();
-    for (int run = 0; run < 4; run++) {
+    for (int run = 0; run < 3; run++) {
       long startNanos = System.nanoTime();
       Operator.Reply reply = operator.get(A, path);
       times.append(
