@@ -63,10 +63,14 @@ class ConfinedFloodTest {
   private boolean takesTime = true;
 
   @Test
-  void aForgedFloodDegradesNoCountThatItDoesNotMatch() {
-    Traffic calm = new Traffic(6_000_000, ConfinedFloodTest::calm);
+  void aForgedFloodTakesNeitherTheUplinkNorTheAccuracyOfOtherCounts() {
+    // New pairs come all through the epoch, and a full filter would send each of them 60 times.
+    Traffic calm =
+        new Traffic(
+            6_000_000, (number, into) -> calm(number % 10_000 + number / 600_000 * 10_000, into));
     String count = "SELECT src_ip WHERE %s HAVING COUNT(DISTINCT dst_ip) > 1000 WITHIN 30%%";
-    admit(1, id -> calm, Stream.of("proto = 6", "src_port > 0").map(count::formatted));
+    admit(1, id -> calm, Stream.of("proto = 6", "proto = 17").map(count::formatted));
+    long calmBytes = links.getFirst().meter.reportBytes();
     Traffic flooded = flood(calm, 4);
 
     List<Answer> answers = run(id -> flooded);
@@ -74,6 +78,7 @@ class ConfinedFloodTest {
     assertThat(answers)
         .map(Answer::status)
         .containsExactly(Answer.Status.OK, Answer.Status.DEGRADED);
+    assertThat(links.getFirst().meter.reportBytes()).isLessThan(3 * calmBytes);
     assertTrue(answers, id -> flooded);
   }
 
