@@ -60,3 +60,8 @@ None of 400 freezes, in 40 seeds, now takes over 2.9 s. Those take 11 minutes of
 
 On paced links that keep up, and in the first epoch on overfull ones, the cutoff is 1,570 ms as before. There such a freeze can still be late.
 In that first epoch it was in four seeds of eight, by 10 to 70 ms, if it came in the merge's last 100 ms. `FrozenLeaderTest.norDoesOneInTheFirstEpochOnSuchLinks` is marked as expected to fail. Paced links that keep up were not tried.
+
+## With the standing merge and one change for a pause
+
+At `fa4f70af`, [a late link stays late](../one-change-for-a-pause.md) until its peer has heard so. That does not help here, and no other fix was tried.
+Links that become very narrow still have a coordinator left out. A leader that freezes in the first epoch on narrow links makes an answer late in 4 of seeds 1 to 12.

@@ -46,3 +46,8 @@ Four of seeds 101 to 400 are still late, by 5 to 225 ms. A frozen coordinator ke
 ## Cost
 
 None.
+
+## With the standing merge and one change for a pause
+
+At `fa4f70af`, none of seeds 1 to 100 is late after a frozen leader, and neither are the four that were: 135, 143, 222 and 237. The shorter merge and [the view's changes](../one-change-for-a-pause.md) were not measured apart.
+A little earlier, on top of `469d242f`, the marked test still found a late seed among its thousand. So it stays open. Real logs were not tried again.

@@ -41,3 +41,7 @@ Both of its tests run with 400 ms again too. Every answer is on time and true. W
 
 A switch that is a little beyond its envelopes may seal 1.06 s after the close, as one inside them may, and not 0.3 s. With degraded counts it may have 30 kB more to send.
 In one run each of `lab study storm` on `wide`, it made no difference to the first epoch: 457 answers were `ok`, and the last seal took 1.05 s.
+
+## With the standing merge and one change for a pause
+
+At `fa4f70af`, one of seeds 1 to 100 has a late epoch, where three had. It is seed 33, by 242 ms. The shorter merge and [the view's changes](../one-change-for-a-pause.md) were not measured apart.

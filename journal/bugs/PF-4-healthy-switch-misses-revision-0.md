@@ -63,3 +63,11 @@ One cause of such misses after an outage has since been found in the simulation,
 
 A coordinator whose paths all become over 25 ms longer at once can be left out for some seconds. A switch on a lossy path may change its home needlessly, at most once in 5 s for each standby. `Downstream` has a new field.
 After an outage, the coordinator that stored is the home of all switches until they move back. If it is still cut off, they leave it 750 ms later than before.
+
+## With the standing merge and one change for a pause
+
+[Hot twins](../twins-or-lazy-copies.md) were built and not kept. They would not help here: these switches are busy, so they are copied whole already, and the link cannot carry it. No other fix was tried.
+At `fa4f70af` the scripted cases still fail. Revision 0 has 49 of 60 switches with one narrow coordinator, and 29 with five.
+
+Seed 3 of `SimulationTest.aTenfoldStormCostsOnlyAccuracy` showed it too, with [the view's changes](../one-change-for-a-pause.md) on top of `469d242f`. A coordinator with a narrow link came back after its hold-down, and was left out again 1.2 s after a close.
+Its busy switch then had 11 frames to send, and ended 2.2 s after the close. Later commits moved the timing, so that seed passes, but the cause stands. Next, keep such a coordinator out until its link has been seen to carry its share.

@@ -78,3 +78,11 @@ In [two runs](../runs/storms-and-cold-fleets.md#a-cold-fleet-and-a-kill) every e
 
 That changed the check, and not the product: a fleet that starts with the default warm-up is as cold as before. The benchmarks keep the longer one, since they measure a running fleet.
 `lab/cold-fleet` has the run that failed, with the default of 3 s again. It demands every switch, where that run allowed 1% to be missing.
+
+## With the standing merge and one change for a pause
+
+A pause now [changes the view once](../one-change-for-a-pause.md), and a shortage of processors [puts off the copies and writes](../twins-or-lazy-copies.md#copying-only-for-an-epoch-that-must-wait) that a partial answer caused.
+At `fa4f70af`, with all coordinators standing still half of the time, 4 of 100 seeds have one epoch that lacks a switch, and one of those is late. About half of the seeds failed before. The shorter merge is in that figure too, and may be most of it.
+
+It is not enough on real processes. With both changes, but before the standing merge, a storm of 4,000 switches lost two coordinators on cores that other work starved. Answers took up to 8 s.
+Three epochs whose merges were abandoned still had no answer when the run ended, 35 to 45 s after their closes. Each later epoch was merged until the next close was near, so an older one got no turn. That was not tried again.
