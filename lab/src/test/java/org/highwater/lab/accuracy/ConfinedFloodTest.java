@@ -129,12 +129,12 @@ class ConfinedFloodTest {
 
   /** Each of 100,000 address pairs comes again and again. A tenth are UDP. */
   private static void calm(long number, RecordBatch into) {
-    long pair = Hashing.draw(1, (int) (number % 100_000));
+    long pair = Hashing.draw(1, number % 100_000);
     into.add(0, 0, pair >>> 58, 0, pair & 0xffff_ffffL, number % 10 == 0 ? UDP : WEB, 1, 1_000);
   }
 
   private static void forged(long number, RecordBatch into) {
-    into.add(0, 0, Hashing.draw(2, (int) number) >>> 32, 0, 7, UDP, 1, 40);
+    into.add(0, 0, Hashing.draw(2, number) >>> 32, 0, 7, UDP, 1, 40);
   }
 
   /** The calm traffic, with so many forged packets for each of its own. */
