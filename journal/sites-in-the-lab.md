@@ -35,9 +35,9 @@ Now `PacketLoss` cuts a burst only where a packet is lost, and rewrites its two 
 
 **`nice` alone gave the line no priority.** Every process of a lab has a session of its own, and Linux's automatic groups share the processor between sessions first. The launcher now sets the group's priority too.
 
-## What the product does across sites today
+## What the product did across sites then
 
-It knows nothing of sites yet. The lab configures it for the longest round trip, or for its limit of 120 ms.
+It knew nothing of [sites](sites.md) yet. The lab configured it for the longest round trip, or for its limit of 120 ms.
 
 - **Recorded `kestrel`, smooth, three sites 90 ms apart** (`558cea73`, one run): calm epochs took 1,184 to 1,752 ms. The leader's site was cut off in 2,328 ms, with 97% of the reachable switches. In the two epochs after its return, revision 0 had 3,099 and 3,534 of 4,000, in 2,329 and 2,164 ms. No answer was wrong or missing. The run on 46 machines had 3,045 at the return.
 - **`lab sim --scenario SITES --seeds 1-1000`**, with uneven round trips of up to 120 ms: 12 seeds failed, each because a healthy switch missed one revision 0. In ten that followed a one-way cut between two sites, mostly within 85 ms after a close. In two it followed a cut from the switch's home. No other promise was broken. This is [K-16](bugs/K-16-time-budgets-exceeded.md), so the test in the build demands every promise but that one.

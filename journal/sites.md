@@ -49,7 +49,9 @@ Each row is seeds of `lab sim --scenario SITES` that broke a promise, with the c
 | before | 12 of 1,000 |
 | local homes and standbys | 5 of 400 |
 | a connection to the third site; a site that two cuts isolate counts as cut off; lost sites are not awaited | 6 of 1,000 |
-RESULTS
+| one wait for a silent site; a sign of life; a stand-in for the far copy; the short merge | 1 of 1,000 |
+
+The last one, seed 368, lost its home just before a close and had moved 5 ms after that cutoff. It passes with the later cutoff of `39ee967a`.
 
 - **A switch lost its home and its standby to one cut,** since the cut put its home out of the view. A handshake with the third site then came too late. It now keeps a connection to each of its three nearest sites, for one more status an epoch.
 - **It waited for two standbys in turn** that were behind the same cut, 360 ms each. It now waits once for a site.
@@ -66,7 +68,27 @@ The rule is off under any load but the normal one.
 My first version made a healthy switch `missing` (seed 205). The switch did not reply, because it had sent a status 360 ms before and replies were limited to one in 400 ms. And the site could be declared lost later on, after it had been heard.
 Now the switch always replies, and a site that has been heard once is not judged again.
 
-MEASURED
+### On real processes
+
+Recorded `kestrel` with 1,000 switches and 418 queries, three sites 90 ms apart, `--fault lose-site`, on 24 cores of a shared VM. One run each. A wait is until the epoch's last answer was read, in ms.
+Other work kept the load at 30 to 90. Only in the last run did the lab's processes have priority over it, and only that had `--smooth`, so the rows cannot be compared as gains.
+
+| coordinators | with | calm | loss | worst after the return | reachable switches in revision 0 |
+| --- | --- | --- | --- | --- | --- |
+| 3 | local homes and clients | 1,270 to 1,440 | 2,214 | 1,728 | all but a slow one |
+| 5 | `LostSites`, the far copy | 1,650 to 2,860 | 2,956 | 3,204 | **37% in one epoch** |
+| 5 | the short merge, rejoining between merges | 2,080 to 2,670 | **6,659** | 2,179 | all but 2 |
+| 5 | the two fixes to elections below | 516 to 629 | 1,945 | 840 | all |
+
+The bad figures each had a cause beside the load:
+
+- **The hold-down ended in the middle of a merge.** A site that returns at a close is held out of the view for 5 s more, so it joined a second after the next close. That merge was late, and the last resort had a third of the switches.
+  A coordinator now ends its absence only after an epoch's answers and a second before the next close. That may keep it out for up to 4 s longer. No test holds this yet.
+- **A new leader was deposed at once,** three times in two runs. An established leader may go 700 ms without a majority's replies, but that grace counted from the last reply, and a new one has had none. It now counts from the election. No test holds this either.
+- **The leader that was cut off gave the lead to its neighbour.** A transfer skips the pre-vote, so the minority's term rose above the majority's, and the return forced an election. A leader that hears no majority now only steps down. `SitesIT` fails without that.
+
+**The loss misses its target of 1,500 ms by 445.** Its answers were proposed at 1,569. With nine switches, the debug log shows the wait for the lost site ending at about 860 ms, and the merge committed at 1,290. The clients were in the lost site there, and read it at 1,887, after their streams had timed out.
+A small epoch has had a provisional merge by then. A large one only begins, which I take to be the difference, but did not trace. Next, give a large epoch its provisional merge too while a site is silent. 4,000 switches were not run.
 
 ## Five minutes
 
@@ -87,6 +109,8 @@ A client that had to leave asks `/readyz` in the background before it returns, s
 An answer never changes and is the same everywhere, so a count by site in it would have to come from the log, and would be repeated in 500 answers an epoch.
 The status gives each site's switches and how many the current answers lack. The console divides any answer's `missing` by those.
 
-## What is left
+## Cost, and what is left
+
+All of this added about 1,580 lines outside the tests, and removed 155. A switch has up to one more connection.
 
 Admission still assumes that aggregators take equal shares. With sites, a share follows geography: the single aggregator of a layout of two, two and one takes a third, and half if a neighbouring site's aggregators fail.

@@ -55,3 +55,8 @@ A half-full link admits about as few queries as a full one, and a switch that co
 
 Still open. A switch without helpers cannot read twice a full link's packets, and one with helpers would lose about half of its queries by reserving for that.
 Taking the limit of a full link out of the price was tried again, and passed the marked test. But two links of `dense` then admitted 33 queries for 314 at the default headroom, and none for 74 without helpers. At a headroom of 1.25 they admitted 252 for 318. It was not kept.
+
+## Cuts between sites
+
+In 12 of 1,000 seeds of the simulation's three sites, a healthy switch missed one revision 0, mostly because one cut took its home out of the view and hid its standbys.
+That part is fixed: see [the journal](../sites.md#cuts-between-two-of-three-sites). `SimulationTest.everyPromiseHoldsAcrossSitesThroughSeededFaults` no longer excuses it.
