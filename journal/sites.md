@@ -51,7 +51,7 @@ Each row is seeds of `lab sim --scenario SITES` that broke a promise, with the c
 | a connection to the third site; a site that two cuts isolate counts as cut off; lost sites are not awaited | 6 of 1,000 |
 | one wait for a silent site; a sign of life; a stand-in for the far copy; the short merge | 1 of 1,000 |
 
-The last one, seed 368, lost its home just before a close and had moved 5 ms after that cutoff. It passes with the later cutoff of `39ee967a`.
+The last one, seed 368, lost its home just before a close and had moved 5 ms after that cutoff. With the later cutoff of `39ee967a`, all 1,000 pass. So did `lab chaos --sites 3 --round-trip-ms 60,90,120 --coordinators 5 --seed 4417`, with two lost sites and two one-way cuts, whose longest wait was 2,108 ms.
 
 - **A switch lost its home and its standby to one cut,** since the cut put its home out of the view. A handshake with the third site then came too late. It now keeps a connection to each of its three nearest sites, for one more status an epoch.
 - **It waited for two standbys in turn** that were behind the same cut, 360 ms each. It now waits once for a site.
