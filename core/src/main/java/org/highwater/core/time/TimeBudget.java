@@ -24,8 +24,6 @@ import java.util.function.IntSupplier;
  * @param measuredMs the longest round trip between two sites at present
  */
 public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSupplier measuredMs) {
-  private static final IntSupplier UNMEASURED = () -> 0;
-
   public static final TimeBudget DEFAULT = new TimeBudget(40, 2_500_000_000L);
 
   /** The longest round trip at which the promises hold. */
@@ -140,7 +138,7 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
   private static final double LINK_PART_FOR_REPORTS = 0.8;
 
   public TimeBudget(int roundTripMs, long linkBitsPerSecond) {
-    this(roundTripMs, linkBitsPerSecond, UNMEASURED);
+    this(roundTripMs, linkBitsPerSecond, () -> 0);
   }
 
   /** A budget whose timers follow that measurement. */
