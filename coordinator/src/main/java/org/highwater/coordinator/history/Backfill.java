@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.StepFiles;
@@ -38,6 +40,9 @@ public final class Backfill {
   /** The files that lack a step which no other coordinator gave. */
   private final SequencedSet<StepId> lacking = new LinkedHashSet<>();
 
+  /** The files that this disk may never have had whole, and that another coordinator may have. */
+  private final Set<StepId> owed = new HashSet<>();
+
   public Backfill(StepFiles files, Supplier<List<Peer>> peers) {
     this.files = files;
     this.peers = peers;
@@ -45,14 +50,30 @@ public final class Backfill {
 
   /** Has every file checked that should exist. */
   public void checkAll(HistoryState history, long nowMinute) {
-    List<StepId> all =
-        history.all().stream()
-            .flatMap(series -> series.kept(nowMinute).map(StepFiles::fileOf).distinct())
-            .sorted(Comparator.comparingLong(StepId::getMinute).reversed())
-            .toList();
+    List<StepId> all = newestFirst(history, nowMinute);
     synchronized (this) {
       unchecked.addAll(all);
     }
+  }
+
+  /**
+   * For a coordinator that may have missed steps. The files that those would be in are checked
+   * first, and are owed until they are whole or every other coordinator has given what it has.
+   */
+  public void catchUp(HistoryState history, long nowMinute) {
+    List<StepId> doubtful =
+        newestFirst(history, nowMinute).stream().filter(files::isAtAGap).toList();
+    synchronized (this) {
+      owed.addAll(doubtful);
+      doubtful.reversed().forEach(unchecked::addFirst);
+    }
+  }
+
+  private static List<StepId> newestFirst(HistoryState history, long nowMinute) {
+    return history.all().stream()
+        .flatMap(series -> series.kept(nowMinute).map(StepFiles::fileOf).distinct())
+        .sorted(Comparator.comparingLong(StepId::getMinute).reversed())
+        .toList();
   }
 
   /** Has this step's file checked before the others, since a reader wants it. */
@@ -63,6 +84,11 @@ public final class Backfill {
   /** Has the files checked again that could not be filled. */
   public synchronized void retry() {
     unchecked.addAll(lacking);
+    lacking.stream().filter(owed::contains).forEach(unchecked::addFirst);
+  }
+
+  public synchronized int owedFiles() {
+    return owed.size();
   }
 
   public synchronized int uncheckedFiles() {
@@ -83,6 +109,7 @@ public final class Backfill {
       file = unchecked.getFirst();
     }
     boolean isWhole = false;
+    boolean isSettled = false;
     try {
       Map<Long, ByteString> present = files.read(file);
       List<StepId> wanted = new ArrayList<>();
@@ -90,18 +117,23 @@ public final class Backfill {
           .find(file.getQuery())
           .ifPresent(series -> wanted.addAll(series.keptIn(file, nowMinute)));
       wanted.removeIf(step -> present.containsKey(step.getMinute()));
+      boolean haveAllReplied = true;
       for (Peer peer : wanted.isEmpty() ? List.<Peer>of() : peers.get()) {
-        copy(wanted, peer);
+        haveAllReplied &= copy(wanted, peer);
       }
       isWhole = wanted.isEmpty();
+      isSettled = isWhole || haveAllReplied;
       return Optional.of(files.bytesOf(file));
     } finally {
-      note(file, isWhole);
+      note(file, isWhole, isSettled);
     }
   }
 
-  private synchronized void note(StepId file, boolean isWhole) {
+  private synchronized void note(StepId file, boolean isWhole, boolean isSettled) {
     unchecked.remove(file);
+    if (isSettled) {
+      owed.remove(file);
+    }
     if (isWhole) {
       lacking.remove(file);
     } else {
@@ -109,8 +141,8 @@ public final class Backfill {
     }
   }
 
-  /** Takes out of the list what the peer had. */
-  private void copy(List<StepId> wanted, Peer peer) throws IOException {
+  /** Takes out of the list what the peer had. Returns false if a reply did not come. */
+  private boolean copy(List<StepId> wanted, Peer peer) throws IOException {
     while (!wanted.isEmpty()) {
       HistoryPage.Builder request = HistoryPage.newBuilder();
       wanted.forEach(step -> request.addSteps(StoredStep.newBuilder().setId(step)));
@@ -118,13 +150,14 @@ public final class Backfill {
       try {
         given = HistoryPage.parseFrom(peer.ask(request.build().toByteArray())).getStepsList();
       } catch (IOException unreachable) {
-        return;
+        return false;
       }
       files.write(given);
       if (!wanted.removeAll(given.stream().map(StoredStep::getId).toList())) {
-        return;
+        break;
       }
     }
+    return true;
   }
 
   /** The reply to another coordinator, which asks for steps of one file. Reads the disk. */

@@ -65,6 +65,11 @@ public final class HistoryKeeper implements AutoCloseable {
   /** A snapshot replaces this object, and may have passed over steps. */
   private volatile @Nullable HistoryState checked;
 
+  /**
+   * The last coordinator that gave no reply. Asking it first would cost a timeout for each file.
+   */
+  private String silent = "";
+
   private volatile long budgetBytes;
   private long checkedMinute;
   private long droppedWhenChecked;
@@ -160,6 +165,12 @@ public final class HistoryKeeper implements AutoCloseable {
     return backfill.lackingFiles();
   }
 
+  /** Whether another coordinator may have steps that this one has missed. */
+  public boolean isCatchingUp() {
+    HistoryState history = state.history();
+    return checked == history ? backfill.owedFiles() > 0 : !history.all().isEmpty();
+  }
+
   /** What admission may promise to the standing queries' series. */
   public long budgetBytes() {
     return budgetBytes;
@@ -233,10 +244,12 @@ public final class HistoryKeeper implements AutoCloseable {
     HistoryState history = state.history();
     long nowMinute = nowMinute();
     long dropped = state.unwrittenSteps().dropped();
+    boolean mayHaveMissed = history != checked || dropped != droppedWhenChecked;
+    if (mayHaveMissed) {
+      backfill.catchUp(history, nowMinute);
+    }
     // A daily reading finds damage while other coordinators still have the step.
-    if (history != checked
-        || dropped != droppedWhenChecked
-        || nowMinute >= checkedMinute + Resolution.MINUTES_A_DAY) {
+    if (mayHaveMissed || nowMinute >= checkedMinute + Resolution.MINUTES_A_DAY) {
       backfill.checkAll(history, nowMinute);
       checked = history;
       checkedMinute = nowMinute;
@@ -256,8 +269,10 @@ public final class HistoryKeeper implements AutoCloseable {
     return state.catalog().members().stream()
         .map(Member::name)
         .filter(other -> !other.equals(name))
-        // The leader's links carry every answer, so it is asked last.
-        .sorted(Comparator.comparing(other -> log.leader().equals(Optional.of(other))))
+        // The leader's links carry every answer, so it is asked after the others that reply.
+        .sorted(
+            Comparator.comparing((String other) -> other.equals(silent))
+                .thenComparing(other -> log.leader().equals(Optional.of(other))))
         .<Backfill.Peer>map(other -> request -> ask(other, request))
         .toList();
   }
@@ -266,6 +281,7 @@ public final class HistoryKeeper implements AutoCloseable {
     try {
       return log.ask(other, request, TIMEOUT).join();
     } catch (CompletionException e) {
+      silent = other;
       throw new IOException(e);
     }
   }

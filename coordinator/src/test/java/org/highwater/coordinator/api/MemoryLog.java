@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.supervisor.RatisLog;
@@ -32,6 +33,9 @@ final class MemoryLog implements ReplicatedLog {
   volatile Callable<?> beforeAppend = () -> null;
 
   volatile String leader = "a";
+
+  /** Answers for the other members, which cannot be reached while it is null. */
+  volatile UnaryOperator<byte[]> others;
 
   MemoryLog(List<byte[]> committed, ReplicatedState state) {
     this.committed = committed;
@@ -70,6 +74,14 @@ final class MemoryLog implements ReplicatedLog {
     }
     applyAll();
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> ask(String member, byte[] request, Duration timeout) {
+    UnaryOperator<byte[]> answerer = others;
+    return answerer == null
+        ? CompletableFuture.failedFuture(new TimeoutException())
+        : CompletableFuture.completedFuture(answerer.apply(request));
   }
 
   byte[] applyAll() {

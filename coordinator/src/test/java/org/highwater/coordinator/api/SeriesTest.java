@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.coordinator.history.Backfill;
 import org.highwater.coordinator.history.RollUps;
@@ -28,6 +30,8 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.history.StepFiles;
 import org.highwater.state.history.UnwrittenSteps;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.StepId;
+import org.highwater.state.message.StoredStep;
 import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Pane;
@@ -356,6 +360,63 @@ class SeriesTest extends TwoNodes {
       assertThat(own.lackingFiles()).isZero();
     }
     assertThat(points(b, 60)).isEqualTo(whole);
+  }
+
+  @Test
+  void anEmptiedCoordinatorIsNotReadyUntilItHasCopiedTheSeries() throws Exception {
+    emptyTheSecondDisk();
+    assertThat(b.get("/readyz").status()).isEqualTo(503);
+    await(() -> b.backend.history().lackingFiles() > 0);
+    assertThat(b.get("/readyz").text("detail")).contains("copying history");
+
+    b.log().others = new Backfill(a.backend.history().files(), List::of)::answer;
+    await(() -> b.get("/readyz").status() == 200);
+    b.log().others = null;
+
+    assertThat(points(b, 60)).isEqualTo(points(a, 60));
+    assertThat(points(b, 300)).isNotEmpty().isEqualTo(points(a, 300));
+  }
+
+  @Test
+  void stepsThatEveryDiskHasLostKeepNoCoordinatorFromBeingReady() throws Exception {
+    b.log().others = _ -> new byte[0];
+    emptyTheSecondDisk();
+    await(() -> b.get("/readyz").status() == 200);
+    assertThat(series(b, 60, "").status()).isEqualTo(503);
+  }
+
+  @Test
+  void aRestartWaitsOnlyForTheFilesBesideAGap() throws IOException {
+    StepFiles files = new StepFiles(directory.resolve("files"), new UnwrittenSteps());
+    List<StepId> all =
+        IntStream.range(0, 12)
+            .mapToObj(i -> StepId.newBuilder().setMinute(64L * i).build())
+            .toList();
+    files.write(
+        all.stream()
+            .filter(id -> !id.equals(all.get(5)))
+            .map(id -> StoredStep.newBuilder().setId(id).build())
+            .toList());
+    assertThat(IntStream.range(0, 12).filter(i -> files.isAtAGap(all.get(i))))
+        .containsExactly(0, 3, 4, 5, 6, 10, 11);
+  }
+
+  /** It is left with the leader's snapshot, as after a start on an empty disk. */
+  private void emptyTheSecondDisk() throws IOException {
+    play(a, 90);
+    b.log().applyAll();
+    a.backend.history().files().writeWaiting();
+    b.backend.history().files().writeWaiting();
+    assertThat(b.get("/readyz").status()).isEqualTo(200);
+    DurableFiles.delete(directory.resolve("b-history"));
+    a.backend.state().saveTo(directory.resolve("snapshot"));
+    b.backend.state().loadFrom(directory.resolve("snapshot"));
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(20);
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.highwater.core.history.Resolution;
 import org.highwater.state.message.StepId;
@@ -77,6 +78,16 @@ public final class StepFiles {
   /** What a file takes; 0 if there is none. */
   public long bytesOf(StepId file) {
     return pathOf(file).toFile().length();
+  }
+
+  /**
+   * Whether the file is absent, or is close to one that is. Only there can a time without the log
+   * have left steps out. It may have ended in the next file, so this looks two files ahead.
+   */
+  public boolean isAtAGap(StepId file) {
+    return IntStream.rangeClosed(-1, 2)
+        .mapToObj(by -> file.toBuilder().setMinute(file.getMinute() + by * minutesIn(file)).build())
+        .anyMatch(each -> bytesOf(each) == 0);
   }
 
   /** What each query's files take, as of the last {@link #expire} and the writes since. */

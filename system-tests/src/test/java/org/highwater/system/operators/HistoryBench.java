@@ -222,8 +222,14 @@ class HistoryBench {
         });
     operator.cluster.wipe(C);
     long startMs = System.currentTimeMillis();
-    operator.start(C);
+    operator.cluster.restart(C);
+    while (operator.get(C, "/readyz").status() != 200) {
+      Thread.sleep(100);
+    }
     System.out.printf("Ready after %d ms%n", System.currentTimeMillis() - startMs);
+    assertThat(operator.read(C, "/v1/status").at("/history/bytes").asLong())
+        .as("what it has once it is ready")
+        .isGreaterThan((long) (0.95 * ALL_BYTES));
     for (JsonNode history = operator.read(C, "/v1/status").path("history");
         history.path("unchecked_files").asInt() + history.path("lacking_files").asInt() > 0;
         history = operator.read(C, "/v1/status").path("history")) {

@@ -91,9 +91,12 @@ class SeriesIT {
       }
       DurableFiles.delete(files);
       assertThat(operator.read(B, path)).isEqualTo(series);
+      // Each disk goes as soon as the last is ready. A read in between would have the steps copied.
       for (String name : List.of(A, B, C)) {
         cluster.wipe(name);
         operator.start(name);
+      }
+      for (String name : List.of(A, B, C)) {
         assertThat(operator.read(name, path)).isEqualTo(series);
       }
       assertThat(Run.on(cluster, "backup save", backup).ok().out()).contains("1 series");

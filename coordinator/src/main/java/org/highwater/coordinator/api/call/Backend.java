@@ -98,6 +98,11 @@ public record Backend(
     if (!fleet.hasClusterTimePassed() && !fleet.awaitsSwitchClocks()) {
       return Optional.of("waiting a few seconds to hear the switches' clocks");
     }
+    // Or emptying the next disk could take the last copy.
+    if (history.isCatchingUp()) {
+      return Optional.of(
+          "copying history: another coordinator may have steps that this one lacks, so start any that is down");
+    }
     // Or the next restart of a rolling one could take the last copy.
     return fleet.awaitsReports()
         ? Optional.of("taking back the reports that revisions may need")
