@@ -586,8 +586,10 @@ public final class Uplink implements Connection.Listener {
       if (routes.lacksConfiguredSite()) {
         events.count("configured_site_unknown");
       }
-      budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
+    }
+    if (downstream.getRoundTripMs() > 0) {
+      budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
     }
     exchangeRevocations(route, said, now);
     owner.hear(downstream);

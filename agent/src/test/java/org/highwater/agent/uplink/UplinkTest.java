@@ -20,6 +20,8 @@ import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a switch leaves a home that is still there. */
 class UplinkTest implements Uplink.Owner {
@@ -45,6 +47,7 @@ class UplinkTest implements Uplink.Owner {
     final BitSet held = new BitSet();
     final FrameFragments fragments = new FrameFragments();
     boolean wasHome;
+    boolean isSilent;
 
     Connection open() {
       events.add(
@@ -73,7 +76,9 @@ class UplinkTest implements Uplink.Owner {
 
     void say(Downstream.Builder news) {
       byte[] message = Messages.control(news.build());
-      events.add(() -> uplink.received(this, message));
+      if (!isSilent) {
+        events.add(() -> uplink.received(this, message));
+      }
     }
 
     @Override
@@ -107,6 +112,19 @@ class UplinkTest implements Uplink.Owner {
     assertThat(second.wasHome).isFalse();
     runUntil(nowMs + 500);
     assertThat(second.wasHome).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, true", "300, false"})
+  void theWaitForASilentHomeFollowsARoundTripThatIsToldByItself(int roundTripMs, boolean leaves) {
+    runUntil(Epochs.startMs(EPOCH));
+    first.say(first.state.clone().setRoundTripMs(roundTripMs));
+    runUntil(nowMs + 100);
+
+    first.isSilent = true;
+    runUntil(nowMs + 1_100);
+
+    assertThat(second.wasHome).isEqualTo(leaves);
   }
 
   @Test
