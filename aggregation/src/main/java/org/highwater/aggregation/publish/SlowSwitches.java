@@ -120,7 +120,10 @@ public final class SlowSwitches {
     }
     SlowTraffic traffic = heartbeat.getSlowTraffic();
     if (heartbeat.hasSlowTraffic() && isKept(traffic.getEpoch())) {
-      at(traffic.getEpoch()).traffic.put(home, traffic);
+      // The figure of a switch that has left stays, since its new home may take it to be idle.
+      at(traffic.getEpoch())
+          .traffic
+          .merge(home, traffic, (before, now) -> before.toBuilder().mergeFrom(now).build());
     }
   }
 

@@ -17,6 +17,8 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.SwitchSets;
+import org.highwater.wire.message.LateSeals;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.Progress;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,32 @@ class SlowSwitchesRuleTest {
     assertThat(playThrice("5")).isEqualTo("5");
     unusual = Map.of(5, Progress.getDefaultInstance());
     assertThat(play("5", 900)).isEmpty();
+  }
+
+  @Test
+  void aLargeSlowSwitchIsAwaitedThoughItsNewHomeHasHeardNoneOfItsProgress() {
+    unusual = Map.of(5, USUAL.toBuilder().setBytes(50_000).build());
+    assertThat(playThrice("5")).isEmpty();
+    long closed = epoch - 1;
+    long nowMs = Epochs.closeMs(closed) + 1_040;
+    BitSet moved = DeviceSet.parse("5").toBitSet();
+    BitSet others = FLEET.minus(DeviceSet.parse("5")).toBitSet();
+
+    SlowSwitches newHome = new SlowSwitches(new Tuner());
+    newHome.describe(new BitSet(), CATALOG, nowMs, PeerHeartbeat.newBuilder());
+    PeerHeartbeat.Builder late = PeerHeartbeat.newBuilder();
+    for (long earlier = closed - 2; earlier < closed; earlier++) {
+      late.addLateSeals(LateSeals.newBuilder().setEpoch(earlier).setSwitches(SwitchSets.write(moved)));
+    }
+    newHome.hear("home", late.build());
+    PeerHeartbeat.Builder ofNew = PeerHeartbeat.newBuilder();
+    newHome.describe(moved, CATALOG, nowMs, ofNew);
+    peer.hear("new home", ofNew.build());
+    PeerHeartbeat.Builder ofFormer = PeerHeartbeat.newBuilder();
+    home.describe(others, CATALOG, nowMs, ofFormer);
+    peer.hear("home", ofFormer.build());
+
+    assertThat(peer.notWorthWaitingFor(closed, FLEET.toBitSet(), CATALOG).stream()).isEmpty();
   }
 
   @Test
