@@ -60,3 +60,7 @@ Taking the limit of a full link out of the price was tried again, and passed the
 
 In 12 of 1,000 seeds of the simulation's three sites, a healthy switch missed one revision 0, mostly because one cut took its home out of the view and hid its standbys.
 That part is fixed: see [the journal](../sites.md#cuts-between-two-of-three-sites). `SimulationTest.everyPromiseHoldsAcrossSitesThroughSeededFaults` no longer excuses it.
+
+**A busy switch can still miss one.** A model that had not written the code ran new seeds: 1 of 200 of `SITES` failed so, and 2 of 120 of `FAR_SITES`, each after a single one-way cut within 70 ms of a close.
+In seed 5059, the switch's home is the only aggregator of its site, and the cut hides the site of its standbys. The third site has none of its 19 frames, and the uplink needs 1.2 s to send them again.
+Next, try a lone aggregator's two standbys in two different sites. `SimulationTest.aBusySwitchWhoseHomeAndStandbysAreCutApartAtACloseIsInRevisionZero` is marked as expected to fail.

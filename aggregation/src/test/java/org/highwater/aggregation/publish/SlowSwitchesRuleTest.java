@@ -99,7 +99,8 @@ class SlowSwitchesRuleTest {
     newHome.describe(new BitSet(), CATALOG, nowMs, PeerHeartbeat.newBuilder());
     PeerHeartbeat.Builder late = PeerHeartbeat.newBuilder();
     for (long earlier = closed - 2; earlier < closed; earlier++) {
-      late.addLateSeals(LateSeals.newBuilder().setEpoch(earlier).setSwitches(SwitchSets.write(moved)));
+      late.addLateSeals(
+          LateSeals.newBuilder().setEpoch(earlier).setSwitches(SwitchSets.write(moved)));
     }
     newHome.hear("home", late.build());
     PeerHeartbeat.Builder ofNew = PeerHeartbeat.newBuilder();

@@ -111,6 +111,16 @@ class SimulationTest {
     assertThat(acrossFarSites(28).violations()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "K-16: the third site has no copies, and a full uplink cannot resend them in time",
+      withExceptions = AssertionError.class)
+  void aBusySwitchWhoseHomeAndStandbysAreCutApartAtACloseIsInRevisionZero() {
+    List<FaultKind> kinds = FaultKind.of(Scenario.SITES);
+
+    assertThat(Simulation.run(5059, Scenario.SITES, kinds, null).violations()).isEmpty();
+  }
+
   private static Simulation.Result acrossFarSites(long seed) {
     return Simulation.run(seed, Scenario.FAR_SITES, FaultKind.of(Scenario.FAR_SITES), null);
   }
