@@ -113,6 +113,12 @@ public final class Admission implements AutoCloseable {
 
   private volatile long neededMs = nowMs();
 
+  /**
+   * The last epoch whose statistics were all in when the present run of requests began. Only during
+   * a run are statistics taken in as soon as they have come, so its first requests wait for that.
+   */
+  private volatile long toldBeforeRequests;
+
   /** Whether the snapshot is left to age, since nothing here has lately needed it. */
   private volatile boolean standsBy;
 
@@ -174,7 +180,7 @@ public final class Admission implements AutoCloseable {
 
   /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
   public boolean awaitSnapshot() {
-    requestedMs = nowMs();
+    noteRequest();
     return hasSnapshot()
         || trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
   }
@@ -185,7 +191,7 @@ public final class Admission implements AutoCloseable {
    * have changed. Without any snapshot, {@link #awaitSnapshot} waits in its place.
    */
   public CompletableFuture<?> whenTrafficIsKnown(List<Filter> filters) {
-    requestedMs = nowMs();
+    noteRequest();
     boolean awaitsFirstSnapshot = !standsBy && !trust.holds();
     neededMs = requestedMs;
     long askedMs = fleet.clusterTimeMs();
@@ -195,7 +201,7 @@ public final class Admission implements AutoCloseable {
     }
     long wanted =
         policy.standsForNextEpoch(filters, fleet.forecastsOf(closed), catalog.get())
-            ? closed - 1
+            ? Math.clamp(toldBeforeRequests, closed - 1, closed)
             : closed;
     if (isCovered(wanted)) {
       return CompletableFuture.completedFuture(true);
@@ -204,6 +210,14 @@ public final class Admission implements AutoCloseable {
     waiting.add(new Waiting(wanted, known));
     long untilToldMs = Math.max(0, Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS - askedMs);
     return known.completeOnTimeout(false, untilToldMs + LONGEST_REFRESH_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private void noteRequest() {
+    long nowMs = nowMs();
+    if (nowMs - requestedMs >= demandMs) {
+      toldBeforeRequests = lastToldEpoch(fleet.recentStats(), fleet.clusterTimeMs());
+    }
+    requestedMs = nowMs;
   }
 
   /** A snapshot from a time that has since been set back covers nothing. */

@@ -152,7 +152,8 @@ public final class AdmissionPolicy {
   }
 
   /** As {@link UnchangedTraffic#holdsFor}. */
-  boolean standsForNextEpoch(List<Filter> filters, List<Forecast> forecasts, Catalog catalog) {
+  public boolean standsForNextEpoch(
+      List<Filter> filters, List<Forecast> forecasts, Catalog catalog) {
     return UnchangedTraffic.holdsFor(
         filters, new FilteredTrafficCache(standing(catalog).snapshot), catalog.plan(), forecasts);
   }

@@ -28,7 +28,10 @@ class FirstEpochPriceTest {
 
   @Test
   void anEnvelopeForMostOfTheTrafficIsHeldToTheExactTotals() {
-    assertThat(envelopesOver(6, TCP_PACKETS)).allMatch(times -> times > 1.4 && times < 2.45);
+    List<Double> envelopes = envelopesOver(6, TCP_PACKETS);
+
+    assertThat(envelopes).allMatch(times -> times > 1.75 && times < 2.45);
+    assertThat(envelopes).filteredOn(times -> times > 2.2).hasSizeLessThan(SEEDS / 20);
   }
 
   @Test

@@ -1,19 +1,18 @@
 package org.highwater.lab.coverage;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.AdmissionPolicy;
-import org.highwater.agent.stats.FlowSample;
-import org.highwater.agent.stats.RecordSample;
-import org.highwater.agent.stats.TrafficForecast;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.catalog.Fleet.Forecast;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Query;
@@ -23,10 +22,6 @@ import org.highwater.lab.oracle.Replay;
 import org.highwater.lab.policy.Study;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
-import org.highwater.traffic.RecordSource;
-import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.StatsMessage;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds every query of the mix to the promise that an envelope covers the last whole epoch before
@@ -34,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * product's code, and the oracle counts the truth.
  *
  * <p>Each epoch is judged for two moments. A request <em>just after the close</em> comes before the
- * epoch's statistics, so admission has only the earlier ones and any forecasts. A <em>later</em>
- * one has them.
+ * epoch's statistics. It waits for them if admission finds that its traffic may have changed, and
+ * otherwise goes by the earlier ones. A <em>later</em> one has them.
  */
 public final class CoverageStudy {
   /** As many as a coordinator keeps of each switch. */
@@ -71,10 +66,10 @@ public final class CoverageStudy {
     SplittableRandom random = new SplittableRandom(~traffic.seed());
     List<SamplingSwitch> switches =
         IntStream.range(0, traffic.switches())
-            .mapToObj(id -> new SamplingSwitch(id, random.split()))
+            .mapToObj(id -> new SamplingSwitch(id, traffic.switches(), random.split()))
             .toList();
-    study.out().println("| epoch | too low just after the close | without forecasts | later |");
-    study.out().println("| --- | --- | --- | --- |");
+    study.out().println("| epoch | too low just after the close | waited | if none had | later |");
+    study.out().println("| --- | --- | --- | --- | --- |");
     List<TrafficStats> kept = new ArrayList<>();
     long tooLow = 0;
     long envelopes = 0;
@@ -82,17 +77,32 @@ public final class CoverageStudy {
       int epoch = next;
       List<TrafficStats> before = List.copyOf(kept);
       kept.removeIf(stats -> stats.epoch() <= epoch - EPOCHS_KEPT);
-      kept.addAll(switches.parallelStream().map(each -> each.run(traffic, epoch)).toList());
+      kept.addAll(
+          switches.parallelStream()
+              .map(each -> each.run(traffic.source(each.id, epoch, epoch), epoch))
+              .toList());
       if (epoch < EPOCHS_KEPT) {
         continue;
       }
-      List<TrafficStats> withForecasts = new ArrayList<>(before);
-      switches.stream().map(each -> each.told).filter(Objects::nonNull).forEach(withForecasts::add);
+      List<Forecast> forecasts =
+          switches.stream().map(each -> each.told).filter(Objects::nonNull).toList();
       List<Demand> truth = Demand.of(Replay.of(traffic), epoch, catalog.enrolled(), queries);
-      long early = tooLow(withForecasts, truth);
-      long later = tooLow(kept, truth);
+      AdmissionPolicy earlier = policyFor(before);
+      BitSet waits =
+          queriesWhere(
+              i ->
+                  !earlier.standsForNextEpoch(
+                      List.of(queries.get(i).effectiveFilter()), forecasts, catalog));
+      BitSet lowBefore = tooLow(earlier, truth);
+      BitSet lowLater = tooLow(policyFor(kept), truth);
+      int early = queriesWhere(i -> (waits.get(i) ? lowLater : lowBefore).get(i)).cardinality();
+      int later = lowLater.cardinality();
       String phase = epoch < EPOCHS_KEPT + study.epochs() ? "calm" : "storm";
-      study.out().printf("| %s | %d | %d | %d |%n", phase, early, tooLow(before, truth), later);
+      study
+          .out()
+          .printf(
+              "| %s | %d | %d | %d | %d |%n",
+              phase, early, waits.cardinality(), lowBefore.cardinality(), later);
       tooLow += early + later;
       envelopes += 2L * queries.size();
     }
@@ -102,69 +112,20 @@ public final class CoverageStudy {
     return tooLow <= MAX_TOO_LOW * envelopes;
   }
 
-  private long tooLow(List<TrafficStats> known, List<Demand> truth) {
+  private AdmissionPolicy policyFor(List<TrafficStats> known) {
     AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(study.headroom()));
     policy.refresh(known, catalog);
-    return IntStream.range(0, queries.size())
-        .filter(i -> !truth.get(i).isInside(policy.assess(queries.get(i), catalog).envelope()))
-        .count();
+    return policy;
   }
 
-  /** A switch that has no queries, and makes only its statistics and forecasts. */
-  private static final class SamplingSwitch {
-    private final int id;
-    private final RecordSample sample;
-    private final SplittableRandom random;
-    private final FlowSample flows;
-    private final TrafficForecast forecast = new TrafficForecast();
-    private long records;
-    private long packets;
-    private long bytes;
+  private BitSet tooLow(AdmissionPolicy policy, List<Demand> truth) {
+    return queriesWhere(
+        i -> !truth.get(i).isInside(policy.assess(queries.get(i), catalog).envelope()));
+  }
 
-    /** Its last forecast of the epoch that it has run; null if it made none. */
-    @Nullable TrafficStats told;
-
-    SamplingSwitch(int id, SplittableRandom random) {
-      this.id = id;
-      this.random = random;
-      sample = new RecordSample();
-      flows = new FlowSample(random);
-    }
-
-    TrafficStats run(Workload traffic, long epoch) {
-      sample.open(records, packets, traffic.switches());
-      flows.open(traffic.switches());
-      forecast.open(epoch, epoch > 0);
-      records = packets = bytes = 0;
-      told = null;
-      RecordSource source = traffic.source(id, epoch, epoch);
-      RecordBatch batch = new RecordBatch();
-      for (source.read(batch); batch.size > 0; source.read(batch)) {
-        forecast.saw(batch, 0, batch.size);
-        sample.offer(batch, 0, batch.size, random);
-        flows.offer(batch, 0, batch.size);
-        records += batch.size;
-        for (int row = 0; row < batch.size; row++) {
-          packets += batch.packets[row];
-          bytes += batch.bytes[row];
-        }
-        StatsMessage.Builder due = forecast.due(batch.timeMs[batch.size - 1], () -> soFar(epoch));
-        told = due == null ? told : TrafficStatsCodec.decode(due.setDevice(id).build());
-      }
-      forecast.sealed(soFar(epoch));
-      return TrafficStatsCodec.decode(soFar(epoch).setDevice(id).setSamplingRate(1).build());
-    }
-
-    private StatsMessage.Builder soFar(long epoch) {
-      StatsMessage.Builder stats =
-          StatsMessage.newBuilder()
-              .setEpoch(epoch)
-              .setRecords(records)
-              .setPackets(packets)
-              .setBytes(bytes);
-      sample.addTo(stats);
-      flows.addTo(stats, sample.capacity() / 2);
-      return stats;
-    }
+  private BitSet queriesWhere(IntPredicate test) {
+    BitSet found = new BitSet();
+    IntStream.range(0, queries.size()).filter(test).forEach(found::set);
+    return found;
   }
 }
