@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
@@ -371,11 +372,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void measure(RecordBatch batch, int from, int to) {
-    stats.saw(batch, from, to);
+    PreparedBatch prepared = cursor.prepared();
+    stats.saw(batch, from, to, prepared != null && prepared.gated.draws() != null);
     if (maySample && meter.early().isOn()) {
       meter.early().setInputSampling(source.qualitySoFar(epoch).sampling());
     }
-    meter.measure(batch, from, to, cursor.prepared());
+    meter.measure(batch, from, to, prepared);
     long nowNanos = clock.monotonicNanos();
     meter.spend(nowNanos - batchBeganNanos, elapsedMs());
     batchBeganNanos = nowNanos;
@@ -442,7 +444,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void openGate() {
     if (source.hasGate()) {
-      meter.openGate(clockDoubts.certainFromMs(), clockDoubts.certainUntilMs());
+      meter.openGate(clockDoubts.certainFromMs(), clockDoubts.certainUntilMs(), stats.mix());
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.highwater.agent.stats.HeldForecast;
+import org.highwater.agent.stats.MixSample;
 import org.highwater.agent.stats.StartupSample;
 import org.highwater.agent.stats.TrafficForecast;
 import org.highwater.agent.uplink.Uplink;
@@ -80,8 +81,19 @@ final class TrafficStatsReporter {
     forecast.open(epoch, hasSealedAny());
   }
 
-  void saw(RecordBatch batch, int from, int to) {
-    forecast.saw(batch, from, to);
+  /**
+   * @param passedGate whether the rows did, in which case the gate has put them in the {@link #mix}
+   */
+  void saw(RecordBatch batch, int from, int to, boolean passedGate) {
+    if (passedGate) {
+      forecast.sawRecord(batch.timeMs[from]);
+    } else {
+      forecast.saw(batch, from, to);
+    }
+  }
+
+  MixSample mix() {
+    return forecast.mix();
   }
 
   void measuredUntil(long unixMs, Supplier<StatsMessage.Builder> soFar) {

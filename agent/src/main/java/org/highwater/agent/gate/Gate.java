@@ -165,13 +165,14 @@ public final class Gate {
     follow(newest);
     open.samples.thin(batch, 0, batch.size, thinned);
     open.samples.offer(batch, 0, batch.size, thinned, random);
+    open.mix.offer(batch, 0, batch.size);
     if (records == 0) {
       openParcel(open, batch);
     }
     totals.addAll(batch.size, ofBatch.bytes, ofBatch.packets);
     Draws.drawAll(seed, records, 0, batch.size, draws);
     if (records == 0) {
-      // A parcel's totals reach the meter with its first record, so it needs one.
+      // A parcel's totals reach the meter with its records, so it needs one.
       int count = screen(batch, ofBatch);
       rows[count] = 0;
       pass(batch, IN_ORDER, 0, Math.max(1, count));
@@ -307,7 +308,24 @@ public final class Gate {
     passed.batch.size = 0;
   }
 
-  /** Call it whenever the source has nothing more. It shows the meter all that it has taken. */
+  /**
+   * Call it whenever the source has nothing more. A parcel that is too small to repay its totals
+   * stays open while the meter has other work. Otherwise the totals of 2,000 parcels a second would
+   * fill the queue within half a second, however few the packets were.
+   *
+   * @return whether it has shown the meter all that it has taken
+   */
+  public boolean rest() {
+    if (records > 0
+        && records < Long.BYTES * TrafficTotals.wordsFor(requireNonNull(compiled))
+        && queue.usedPart() > 0) {
+      return false;
+    }
+    caughtUp();
+    return true;
+  }
+
+  /** Shows the meter all that it has taken, which is all that the source had. */
   public void caughtUp() {
     flush();
     behind = false;

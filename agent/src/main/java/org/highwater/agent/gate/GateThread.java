@@ -90,8 +90,9 @@ public final class GateThread {
       sourceLock.unlock();
     }
     if (batch.size == 0) {
-      gate.caughtUp();
-      queuedUntilMs = completeUntilMs;
+      if (gate.rest()) {
+        queuedUntilMs = completeUntilMs;
+      }
       return false;
     }
     gate.take(batch);

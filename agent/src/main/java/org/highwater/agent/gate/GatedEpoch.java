@@ -4,7 +4,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.sample.SamplingRules;
+import org.highwater.agent.stats.MixSample;
 import org.highwater.agent.stats.TrafficSamples;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class GatedEpoch {
   private static final AtomicLong SERIALS = new AtomicLong();
 
+  /** Totals are counted for so many rows at once, since each time costs a pass over all classes. */
+  private static final int STEP_ROWS = 4 * RecordBatch.CAPACITY;
+
   /** Tells its parcels from those of an epoch that was given up. */
   final long serial = SERIALS.getAndIncrement();
 
   final CompiledPlan compiled;
   final TrafficSamples samples;
+  final MixSample mix;
   final long fromMs;
   final long untilMs;
 
@@ -28,6 +34,16 @@ public final class GatedEpoch {
 
   private final TrafficTotals waiting = new TrafficTotals();
   private final TrafficTotals arrived = new TrafficTotals();
+
+  /** Of the parcel that is being counted: the totals that still wait, and the rows they are for. */
+  private final long[] restOfParcel;
+
+  private int rowsInRest;
+  private final long[] step;
+
+  /** The rows whose totals have been counted before them. */
+  private int rowsAhead;
+
   private long waitingUntilMs;
   private int arrivedMs;
   private @Nullable SamplingRules ofMeter;
@@ -35,11 +51,14 @@ public final class GatedEpoch {
   private boolean broken;
 
   /** The gate may stop the records stamped in {@code [fromMs, untilMs)}, which are of one epoch. */
-  public GatedEpoch(CompiledPlan compiled, TrafficSamples samples, long fromMs, long untilMs) {
+  public GatedEpoch(CompiledPlan compiled, TrafficSamples samples, MixSample mix, long fromMs, long untilMs) {
     this.compiled = compiled;
     this.samples = samples;
+    this.mix = mix;
     this.fromMs = fromMs;
     this.untilMs = untilMs;
+    restOfParcel = new long[TrafficTotals.wordsFor(compiled)];
+    step = new long[restOfParcel.length];
     waitingUntilMs = fromMs;
     waiting.open(compiled);
     arrived.open(compiled);
@@ -75,19 +94,30 @@ public final class GatedEpoch {
   }
 
   /**
-   * Moves the totals that came with a batch from those that wait to those that are counted.
+   * Moves a batch's part of its parcel's totals from those that wait to those that are counted.
+   * Totals earn error budget, and a whole parcel's at once would overflow the token buckets while
+   * sampling thresholds are low. So they are spread evenly over the parcel's rows, and are exact
+   * again with its last.
    *
    * @return false if the batch must not be counted, and so the epoch is not whole
    */
   public boolean takeTotals(GatedRows rows, TrafficTotals counted) {
-    if (rows.serial != serial || (rows.hasTotals && !counted.canAddWords(rows.totals))) {
+    if (rows.serial != serial || (rows.parcelRows > 0 && !counted.canAddWords(rows.totals))) {
       return false;
     }
-    if (rows.hasTotals) {
-      rows.hasTotals = false;
-      counted.addWords(rows.totals, 1);
+    if (rows.parcelRows > 0) {
+      System.arraycopy(rows.totals, 0, restOfParcel, 0, restOfParcel.length);
+      rowsInRest = rows.parcelRows;
+    }
+    rowsAhead -= rows.size;
+    if (rowsAhead < 0) {
+      int more = Math.min(rowsInRest, STEP_ROWS);
+      TrafficTotals.splitOff(restOfParcel, (double) more / rowsInRest, step);
+      rowsInRest -= more;
+      rowsAhead += more;
+      counted.addWords(step, 1);
       synchronized (this) {
-        waiting.addWords(rows.totals, -1);
+        waiting.addWords(step, -1);
       }
     }
     return true;

@@ -16,7 +16,11 @@ public final class GatedRows {
   /** The totals of a whole parcel, stopped records included, if this is its first batch. */
   long[] totals = {};
 
-  boolean hasTotals;
+  /** How many of the parcel's records passed, if this is its first batch; otherwise 0. */
+  int parcelRows;
+
+  /** The rows of this batch. */
+  int size;
 
   /**
    * Each row's draw; null if the gate let the batch through unseen. Otherwise the rows are in the

@@ -31,7 +31,8 @@ public final class PacketQueue {
   private static final int SERIAL = 1;
   private static final int SEED = 2;
   private static final int TIME = 3;
-  private static final int TOTALS = 4;
+  private static final int ROWS = 4;
+  private static final int TOTALS = 5;
 
   private static final int TICKETS_A_WORD = Long.BYTES / Character.BYTES;
   private static final int MOST_BATCH_WORDS =
@@ -90,7 +91,7 @@ public final class PacketQueue {
 
   void openParcel(long serial, long seed, int totalsWords) {
     parcelAt = claim(PARCEL, TOTALS + totalsWords);
-    ring.put(parcelAt + SERIAL, serial).put(parcelAt + SEED, seed);
+    ring.put(parcelAt + SERIAL, serial).put(parcelAt + SEED, seed).put(parcelAt + ROWS, 0);
   }
 
   /** Adds records to the open parcel. */
@@ -99,6 +100,7 @@ public final class PacketQueue {
     int at = claim(PASSED, 1 + words + Math.ceilDiv(batch.size, TICKETS_A_WORD));
     ring.put(at + 1, packed, 0, words);
     ringAsChars.put(TICKETS_A_WORD * (at + 1 + words), ownTickets, 0, batch.size);
+    ring.put(parcelAt + ROWS, ring.get(parcelAt + ROWS) + batch.size);
   }
 
   /**
@@ -128,7 +130,7 @@ public final class PacketQueue {
   public void read(RecordBatch batch, GatedRows gated) {
     batch.size = 0;
     gated.serial = GatedRows.UNSEEN;
-    gated.hasTotals = false;
+    gated.parcelRows = 0;
     long next = released;
     while (batch.size == 0 && next < published) {
       int at = (int) (next % ring.capacity());
@@ -155,7 +157,7 @@ public final class PacketQueue {
       gated.totals = new long[words - TOTALS];
     }
     ring.get(at + TOTALS, gated.totals);
-    gated.hasTotals = true;
+    gated.parcelRows = (int) ring.get(at + ROWS);
   }
 
   private void readPassed(int at, int words, RecordBatch batch, GatedRows gated) {
@@ -165,6 +167,7 @@ public final class PacketQueue {
     ringAsChars.get(TICKETS_A_WORD * end, tickets, 0, batch.size);
     Draws.drawAll(parcelSeed, tickets, batch.size, gated.draws);
     gated.serial = parcelSerial;
+    gated.size = batch.size;
   }
 
   /** Drops all that waits. Nobody writes or reads meanwhile. */

@@ -1,6 +1,5 @@
 package org.highwater.agent.stats;
 
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficMix;
@@ -47,21 +46,6 @@ public final class TrafficForecast {
   /** Times the last epoch's records, packets or bytes. */
   static final double SURGE = TrafficMix.NOTABLE_RISE;
 
-  /** Those of two epochs take 64 counters. */
-  private static final int MIX_BUCKETS = 128;
-
-  /**
-   * Of a switch's records. In the lab's steady traffic, light switches show a shift of 2% in six
-   * epochs of ten, and one of this size in two of a thousand.
-   */
-  private static final double LEAST_SHIFT = 0.08;
-
-  /** So many of an epoch's records are counted in its mix, however few the switch samples. */
-  private static final int MIX_ROWS = 4_096;
-
-  /** With more than this, the totals show a surge anyway. */
-  private static final int MAX_MIX_ROWS = 2 * MIX_ROWS;
-
   private static final long NONE = Long.MAX_VALUE;
 
   private boolean wanted = true;
@@ -77,13 +61,7 @@ public final class TrafficForecast {
 
   private long startMs;
   private long surgeLookAtMs = NONE;
-  private TrafficMix mix = new TrafficMix(MIX_BUCKETS);
-  private TrafficMix mixLastEpoch = new TrafficMix(MIX_BUCKETS);
-
-  /** Its own, so that the mix does not change what else a seeded switch draws. */
-  private final SplittableRandom gaps = new SplittableRandom(0);
-
-  private long recordsUntilMixRow;
+  private final MixSample mix = new MixSample();
 
   /**
    * Starts on an epoch.
@@ -95,14 +73,12 @@ public final class TrafficForecast {
     wanted = !afterStats || firstRecordMs == NONE || (wanted && beganLate);
     firstRecordMs = NONE;
     lookedMs = 0;
-    recordsUntilMixRow = 0;
     startMs = Epochs.startMs(epoch);
     surgeLookAtMs = startMs + SURGE_LOOK_MS;
   }
 
   public void sealed(StatsMessage.Builder stats) {
-    mixLastEpoch = mix;
-    mix = new TrafficMix(MIX_BUCKETS);
+    mix.sealed(stats.getRecords());
     last =
         StatsMessage.newBuilder()
             .setPlanVersion(stats.getPlanVersion())
@@ -124,13 +100,12 @@ public final class TrafficForecast {
   /** As {@link #sawRecord}, and counts some of the records in the epoch's mix. */
   public void saw(RecordBatch batch, int from, int to) {
     sawRecord(batch.timeMs[from]);
-    long meanGap = last.getRecords() == NONE ? 1 : 1 + last.getRecords() / MIX_ROWS;
-    long row = from + recordsUntilMixRow;
-    // The gaps vary, or traffic that repeats a pattern could hide between them.
-    for (; row < to && mix.rows() < MAX_MIX_ROWS; row += gaps.nextLong(1, 2 * meanGap)) {
-      mix.add(batch, (int) row);
-    }
-    recordsUntilMixRow = Math.max(0, row - to);
+    mix.offer(batch, from, to);
+  }
+
+  /** Where a gate counts the records that it sees, since most of them never come to {@link #saw}. */
+  public MixSample mix() {
+    return mix;
   }
 
   /**
@@ -177,7 +152,7 @@ public final class TrafficForecast {
   }
 
   private StatsMessage.@Nullable Builder ofChange(StatsMessage.Builder seen, double times) {
-    boolean hasShifted = mix.hasRisenFrom(mixLastEpoch, LEAST_SHIFT);
+    boolean hasShifted = mix.hasShifted();
     boolean hasMoreRecords = times * seen.getRecords() > SURGE * last.getRecords();
     if (hasMoreRecords
         || times * seen.getPackets() > SURGE * last.getPackets()

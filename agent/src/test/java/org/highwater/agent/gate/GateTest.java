@@ -21,12 +21,14 @@ import org.highwater.agent.sample.SampledBatch;
 import org.highwater.agent.sample.SamplingRules;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.agent.stats.FlowSample;
+import org.highwater.agent.stats.MixSample;
 import org.highwater.agent.stats.TrafficSamples;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -42,6 +44,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A gate and its queue, against a sampler that sees every record with the same draws. */
 class GateTest {
   private static final long UNTIL_MS = 5_000;
+  private static final int QUEUE_BYTES = 3_000_000;
   private static final long V6_HOME = 0x2001_0db8_0000_0000L;
   private static final long V4_HOME = 0xc633_6400L;
   private static final long[] NO_EARLY_NOTICES = {};
@@ -75,7 +78,7 @@ class GateTest {
               new Prefix(false, 0, V4_HOME, 29), "one", new Prefix(true, V6_HOME, 0, 125), "two"));
 
   private SplittableRandom random = new SplittableRandom(1);
-  private final PacketQueue queue = new PacketQueue(3_000_000);
+  private final PacketQueue queue = new PacketQueue(QUEUE_BYTES);
   private final TrafficSamples samples = new TrafficSamples(new SplittableRandom(2));
   private final Gate gate = new Gate(queue, () -> this.epoch, new SplittableRandom(3));
 
@@ -171,6 +174,60 @@ class GateTest {
   }
 
   @Test
+  void packetsThatComeAFewAtATimeFindTheRoomThatAdmissionCountsOn() {
+    open(randomPlan());
+    epoch.follow(rules, NO_EARLY_NOTICES);
+    RecordBatch few = new RecordBatch();
+    for (int row = 0; row < 50; row++) {
+      add(few, Header.of(false, 9, 443, Header.UDP, 0), 0, 7, 1, 60);
+    }
+    int held = 0;
+    for (; gate.hasRoom(); held += few.size) {
+      gate.take(few);
+      gate.rest();
+    }
+
+    assertThat(held).isGreaterThan(Budgets.queuedRecords(QUEUE_BYTES));
+  }
+
+  @Test
+  void aSmallParcelIsHeldBackOnlyWhileTheMeterHasOtherWork() {
+    open(randomPlan());
+    sampleLess();
+    take(batch(0, false, false));
+    assertThat(gate.rest()).isTrue();
+    take(batch(0, false, false));
+    assertThat(gate.rest()).isFalse();
+    drain();
+    assertThat(gate.rest()).isTrue();
+    drain();
+
+    assertThat(taken).isEmpty();
+    assertThat(counted.words()).isEqualTo(trueTotals.words());
+  }
+
+  @Test
+  void aParcelsTotalsAreCountedInStepWithItsRecords() {
+    open(randomPlan());
+    epoch.follow(rules, NO_EARLY_NOTICES);
+    for (int number = 0; number < 100; number++) {
+      take(batch(0, false, false));
+    }
+    gate.caughtUp();
+    long records = epoch.arrived(counted).records;
+    RecordBatch batch = new RecordBatch();
+    GatedRows rows = new GatedRows();
+    queue.read(batch, rows);
+    double recordsARow = (double) records / rows.parcelRows;
+
+    for (long read = batch.size; batch.size > 0; queue.read(batch, rows), read += batch.size) {
+      epoch.takeTotals(rows, counted);
+      assertThat(counted.records / recordsARow).isBetween(read - 1.0, read + 1_024.0);
+    }
+    assertThat(counted.records).isEqualTo(records);
+  }
+
+  @Test
   void rulesThatSampleMoreThanEarlierOnesBreakTheEpoch() {
     open(randomPlan());
     SamplingRules first = rules;
@@ -251,7 +308,7 @@ class GateTest {
     samples.open(0, 0, 1);
     trueTotals.open(plan);
     counted.open(plan);
-    epoch = new GatedEpoch(plan, samples, 0, UNTIL_MS);
+    epoch = new GatedEpoch(plan, samples, new MixSample(), 0, UNTIL_MS);
     rules =
         new SamplingRules(
             0,
@@ -347,16 +404,21 @@ class GateTest {
         unseen += batch.size;
         continue;
       }
-      long before = counted.records;
+      if (rows.parcelRows > 0) {
+        assertThat(counted.words()).isEqualTo(trueTotals.words());
+        TrafficTotals ofParcel = new TrafficTotals();
+        ofParcel.open(rules.compiled);
+        ofParcel.addWords(rows.totals, 1);
+        selectWholeParcel(ofParcel.records);
+      }
       assertThat(epoch.takeTotals(rows, counted)).isTrue();
-      selectWholeParcel(counted.records - before);
       select(batch, rows.draws(), null, samplesTaken);
       passed += batch.size;
     }
   }
 
   private void selectWholeParcel(long records) {
-    long seed = records > 0 ? seeds.nextLong() : 0;
+    long seed = seeds.nextLong();
     long[] draws = new long[RecordBatch.CAPACITY];
     for (int ticket = 0; ticket < records; ) {
       RecordBatch original = taken.remove();

@@ -39,6 +39,7 @@ final class StandInCoordinator implements Connection, Connection.Dialer {
   private final Tuner tuner = new Tuner();
   private @Nullable Listener listener;
   private StatsMessage stats = StatsMessage.getDefaultInstance();
+  private StatsMessage forecast = StatsMessage.getDefaultInstance();
   private @Nullable Tuning due;
   private Consumer<byte[]> onFrame = unused -> {};
   private long spokeMs;
@@ -78,6 +79,11 @@ final class StandInCoordinator implements Connection, Connection.Dialer {
     return stats;
   }
 
+  /** The latest that it has sent ahead of an epoch's close. */
+  StatsMessage forecast() {
+    return forecast;
+  }
+
   @Override
   public Connection dial(String address, Listener from) {
     listener = from;
@@ -98,7 +104,9 @@ final class StandInCoordinator implements Connection, Connection.Dialer {
     if (upstream.hasProgress()) {
       unheard.add(upstream.getProgress());
     }
-    if (upstream.hasStats() && !upstream.getStats().getForecast()) {
+    if (upstream.getStats().getForecast()) {
+      forecast = upstream.getStats();
+    } else if (upstream.hasStats()) {
       stats = upstream.getStats();
     }
   }

@@ -18,6 +18,7 @@ import org.highwater.agent.gate.Gate;
 import org.highwater.agent.gate.PacketQueue;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.sample.BatchSampler;
+import org.highwater.agent.stats.MixSample;
 import org.highwater.aggregation.early.EarlyDetector;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.EarlyNotice;
@@ -63,7 +64,7 @@ class GatedAnswersTest {
       gate = new Gate(queue, meter::gatedEpoch, new SplittableRandom(feeders.size()));
       meter.makeRoomForHelpers();
       // The rows here are all stamped 0.
-      meter.openGate(0, 1);
+      meter.openGate(0, 1, new MixSample());
     }
 
     void feed(List<Row> rows) {

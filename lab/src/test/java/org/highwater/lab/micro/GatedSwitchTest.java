@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.highwater.agent.Switch;
 import org.highwater.agent.gate.GateThread;
 import org.highwater.aggregation.merge.LocalMerge;
@@ -15,6 +16,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
@@ -24,6 +26,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.frame.Frame;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,12 +43,16 @@ class GatedSwitchTest {
     private volatile long given = nowMs.get() * PACKETS_A_MS;
     private volatile String reader = "";
 
+    /** From then on, port 0's packets come from another port. */
+    private long shiftsAtMs = Long.MAX_VALUE;
+
     @Override
     public void read(RecordBatch batch) {
       reader = Thread.currentThread().getName();
       long next = given;
       for (batch.size = 0; !batch.isFull() && next < nowMs.get() * PACKETS_A_MS; next++) {
-        long header = Header.of(next % 3 == 0, 9, Long.numberOfTrailingZeros(next), 17, 0);
+        int from = next % 2 == 1 && next / PACKETS_A_MS >= shiftsAtMs ? 123 : 9;
+        long header = Header.of(next % 3 == 0, from, Long.numberOfTrailingZeros(next), 17, 0);
         batch.add(next / PACKETS_A_MS, 0, next & 0xffff, 0, 1, header, 1, 60);
       }
       given = next;
@@ -73,44 +80,99 @@ class GatedSwitchTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void everyPacketCountsInItsOwnEpochThoughTheQueueFills(int furtherThreads) {
-    Query query = QueryText.parse("SELECT dst_port HAVING SUM(packets) > 10% WITHIN 20%");
-    PlannedQuery planned =
-        new PlannedQuery(
-            1,
-            query,
-            Planner.measurementFor(query, 1, Plan.NONE),
-            new Envelope(1e7, 1e7),
-            0,
-            PlannedQuery.STANDING,
-            1,
-            1);
-    Plan plan = new Plan(1, 1, 0, 1, 1, List.of(planned));
+    Plan plan = planOf("SELECT dst_port HAVING SUM(packets) > 10% WITHIN 20%");
     StandInCoordinator coordinator = new StandInCoordinator(plan, 1);
     List<byte[]> frames = new ArrayList<>();
     coordinator.showFramesTo(frames::add);
     Capture capture = new Capture();
+    // The clock stays up to 300 ms ahead of the capture's reader, in steps that span a close.
+    run(capture, coordinator, furtherThreads, _ -> capture.completeUntilMs(0) > nowMs.get() - 300);
+
+    assertThat(capture.reader).isEqualTo(GateThread.NAME);
+    for (long epoch = 1; epoch <= EPOCHS; epoch++) {
+      check(merge(plan, epoch, frames).getFirst());
+    }
+  }
+
+  @Test
+  void eachEpochIsScreenedByItsOwnQueriesAndSecret() {
+    Plan plan = planOf("SELECT dst_port HAVING COUNT(DISTINCT src_ip) > 50000 WITHIN 30%");
+    for (int epoch = 1; epoch <= EPOCHS; epoch++) {
+      String text = "SELECT dst_port WHERE dst_port = %d HAVING SUM(packets) > 50000 WITHIN 20%%";
+      plan = with(plan, text.formatted(epoch), epoch, epoch);
+    }
+    HashSecrets secrets = HashSecrets.of(1).with(new HashSecrets.Secret(1, 2, 77), 0);
+    plan = new Plan(1, 1, 0, secrets, 1, plan.queries(), List.of());
+    StandInCoordinator coordinator = new StandInCoordinator(plan, 1);
+    List<byte[]> frames = new ArrayList<>();
+    coordinator.showFramesTo(frames::add);
+    Capture capture = new Capture();
+    run(capture, coordinator, 3, _ -> capture.completeUntilMs(0) > nowMs.get() - 300);
+
+    for (int epoch = 1; epoch <= EPOCHS; epoch++) {
+      List<Answer> answers = merge(plan, epoch, frames);
+      assertThat(answers).hasSize(2).allMatch(answer -> answer.status() == Answer.Status.OK);
+      // Port 0 has the odd sources of both families.
+      check(answers.getFirst().keys().getFirst(), 0, 65_536);
+      check(answers.getLast().keys().getFirst(), epoch, PACKETS >> (epoch + 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void admissionIsToldOfAShiftInTrafficThatNoQuerySamples(int furtherThreads) {
+    Plan plan = planOf("SELECT dst_port WHERE dst_port = 7 HAVING SUM(packets) > 10% WITHIN 20%");
+    StandInCoordinator coordinator = new StandInCoordinator(plan, 1);
+    Capture capture = new Capture();
+    capture.shiftsAtMs = Epochs.startMs(EPOCHS);
+    run(capture, coordinator, furtherThreads, node -> node.status().getBehindMs() == 0);
+
+    assertThat(coordinator.forecast().getEpoch()).isEqualTo(EPOCHS);
+    assertThat(coordinator.forecast().getReshaped()).isTrue();
+  }
+
+  private static Plan planOf(String text) {
+    return with(new Plan(1, 1, 0, 1, 1, List.of()), text, 0, PlannedQuery.STANDING);
+  }
+
+  private static Plan with(Plan plan, String text, long firstEpoch, long lastEpoch) {
+    Query query = QueryText.parse(text);
+    List<PlannedQuery> all = new ArrayList<>(plan.queries());
+    long number = all.size() + 1L;
+    all.add(
+        new PlannedQuery(
+            number,
+            query,
+            Planner.measurementFor(query, number, Plan.NONE),
+            new Envelope(1e7, 1e7),
+            firstEpoch,
+            lastEpoch,
+            1,
+            1));
+    return plan.withQueries(all);
+  }
+
+  private static List<Answer> merge(Plan plan, long epoch, List<byte[]> frames) {
+    Catalog catalog = new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of());
+    try (LocalMerge merge = new LocalMerge(epoch, catalog, 1, epoch)) {
+      for (byte[] frame : frames) {
+        if (Frame.fromSwitch(frame).head().epoch() == epoch) {
+          merge.add(0, frame);
+        }
+      }
+      return merge.merge();
+    }
+  }
+
+  private void run(Capture capture, StandInCoordinator coordinator, int furtherThreads, Predicate<Switch> mayTick) {
     try (Switch node = coordinator.switchOn(capture, Clock.of(nowMs::get))) {
       node.allowHelpers(furtherThreads);
       while (coordinator.stats().getEpoch() < EPOCHS) {
         coordinator.speak(nowMs.get());
         node.poll();
-        // The clock stays up to 300 ms ahead of the capture's reader, in steps that span a close.
-        if (capture.completeUntilMs(0) > nowMs.get() - 300) {
+        if (mayTick.test(node)) {
           nowMs.addAndGet(97);
         }
-      }
-    }
-
-    assertThat(capture.reader).isEqualTo(GateThread.NAME);
-    Catalog catalog = new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of());
-    for (long epoch = 1; epoch <= EPOCHS; epoch++) {
-      try (LocalMerge merge = new LocalMerge(epoch, catalog, 1, epoch)) {
-        for (byte[] frame : frames) {
-          if (Frame.fromSwitch(frame).head().epoch() == epoch) {
-            merge.add(0, frame);
-          }
-        }
-        check(merge.merge().getFirst());
       }
     }
   }
@@ -120,9 +182,12 @@ class GatedSwitchTest {
     assertThat(answer.total()).isEqualTo(PACKETS);
     assertThat(answer.keys()).hasSize(3);
     for (int port = 0; port < 3; port++) {
-      Answer.ListedKey key = answer.keys().get(port);
-      assertThat(key.key()).containsExactly(port);
-      assertThat((double) (PACKETS >> (port + 1))).isBetween(key.lower(), key.upper());
+      check(answer.keys().get(port), port, PACKETS >> (port + 1));
     }
+  }
+
+  private static void check(Answer.ListedKey key, int port, long truth) {
+    assertThat(key.key()).containsExactly(port);
+    assertThat((double) truth).isBetween(key.lower(), key.upper());
   }
 }
