@@ -34,11 +34,11 @@ Degraded queries are given for the first flooded epoch, which is the worst, with
   New pairs now only say when to look at `PairCardinalityEstimator`. That reads low once a cut has fallen, so a count that is degraded already goes on halving.
 - **Forged keys cost more bytes than were reserved,** about 7 a pair against 3.7. Packed in bands, nearly all of them are discarded unsent when the cut falls. That took the first epoch from 1,050 kB to under 800.
 - **The sums' quota of uplink looked useless at first:** 78 (8) with it and 36 (2) without, in one run each behind the prototype. It was taken out. Eight runs each behind the product's gate showed the opposite, and it went back in.
-  Why the two gates differ was not found. The prototype gave the meter a whole millisecond's totals ahead of its packets, which may have been a head start for the token buckets.
+  Why the two gates differ was not found then; [PF-951](bugs/PF-951-a-parcels-totals-came-too-soon.md) may be why. The prototype gave the meter a whole millisecond's totals ahead of its packets, which may have been a head start for the token buckets.
 - **One sum took most of that quota.** It was a low threshold by source, which reported 250 kB early, against a reservation of 489 bytes. The table stayed full, and every sum that was leaving its envelope paid for it.
   Such a sum now gives way first, after 40 kB. It may then still be inside its envelope, if the flood stops within a quarter of a second. That was not tested.
 
-With the last rules, 463 to 468 of the 492 queries were not degraded, against a target of 455. Counting took 1.7 to 2.1 cores, except in seed 90417's SYN flood. There the gate passed 94% of the packets, for a reason that was not found, and counting took 12.
+With the last rules, 463 to 468 of the 492 queries were not degraded, against a target of 455. Counting took 1.7 to 2.1 cores, except in seed 90417's SYN flood. There the gate passed 94% of the packets, for [a reason that was found later](bugs/PF-955-one-count-opens-the-gate-to-a-flood.md), and counting took 12.
 
 The flooded link was then merged as the only contributor, and the oracle checked all 492 answers against exact counts. None was wrong, in seed 5101's SYN flood or seed 90417's UDP flood.
 Six links of `dense` were merged whole in a SYN flood, before the sums had their quota: 350 of 361 answers were `ok`, and the others were beyond their envelopes. That run's exact count ran out of memory.

@@ -90,6 +90,8 @@ The change added about 2,100 lines to the product and removed about 150.
 - **That a slowed clock would show how much a flood passes.** The switch then believes that it has time to spare. Until floods had an allowance that does not wait for a shortage, the run measured the copying of packets that a real switch would have shed.
 - **That a test of merged notices would show a gate that ignores them.** It passed without that code, since its sum sampled more finely than its notice. `GateTest` now has the case directly.
 - **That the gate could start with the helpers.** They wait for 150,000 counted packets, which is more than the rings are sure to hold. The gate takes no counters, so it starts at the first burst.
+- **That a parcel's totals are only "just ahead" of its packets.** They were up to 65,536 records ahead, which was enough to degrade over 100 queries in a cold epoch ([PF-951](bugs/PF-951-a-parcels-totals-came-too-soon.md)). They are now spread over the parcel.
+- **That the gate fed all that admission learns from,** and that its queue holds 363,000 packets at any pace. See [PF-952](bugs/PF-952-the-mix-saw-only-what-passed-the-gate.md) and [PF-953](bugs/PF-953-totals-filled-the-gates-queue.md).
 
 ## What is left
 

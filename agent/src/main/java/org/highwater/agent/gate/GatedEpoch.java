@@ -51,7 +51,8 @@ public final class GatedEpoch {
   private boolean broken;
 
   /** The gate may stop the records stamped in {@code [fromMs, untilMs)}, which are of one epoch. */
-  public GatedEpoch(CompiledPlan compiled, TrafficSamples samples, MixSample mix, long fromMs, long untilMs) {
+  public GatedEpoch(
+      CompiledPlan compiled, TrafficSamples samples, MixSample mix, long fromMs, long untilMs) {
     this.compiled = compiled;
     this.samples = samples;
     this.mix = mix;

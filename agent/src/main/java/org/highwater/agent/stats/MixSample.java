@@ -6,8 +6,8 @@ import org.highwater.core.flow.TrafficMix;
 
 /**
  * The {@link TrafficMix} of the open epoch and of the one before, each from a few thousand records.
- * Every record is offered once, by the gate if that sees it, and otherwise by the switch. Any thread
- * may call it.
+ * Every record is offered once, by the gate if that sees it, and otherwise by the switch. Any
+ * thread may call it.
  */
 public final class MixSample {
   /** Those of two epochs take 64 counters. */

@@ -103,7 +103,9 @@ public final class TrafficForecast {
     mix.offer(batch, from, to);
   }
 
-  /** Where a gate counts the records that it sees, since most of them never come to {@link #saw}. */
+  /**
+   * Where a gate counts the records that it sees, since most of them never come to {@link #saw}.
+   */
   public MixSample mix() {
     return mix;
   }

@@ -40,6 +40,7 @@ import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gate and its queue, against a sampler that sees every record with the same draws. */
 class GateTest {
@@ -228,6 +229,21 @@ class GateTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "PF-955: a count whose shape is not hashed passes all that it matches",
+      withExceptions = AssertionError.class)
+  void aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples() {
+    open(planOf(List.of(query("src_ip", "{'distinct': ['dst_port']}", "'dst_port': [443]"))));
+    sampleLess();
+    for (int number = 0; number < 20; number++) {
+      take(batch(1, false, false));
+    }
+    caughtUp();
+
+    assertThat(passed).isLessThan(trueTotals.records / 4);
+  }
+
+  @Test
   void rulesThatSampleMoreThanEarlierOnesBreakTheEpoch() {
     open(randomPlan());
     SamplingRules first = rules;
@@ -277,15 +293,25 @@ class GateTest {
   }
 
   private CompiledPlan randomPlan() {
-    List<PlannedQuery> queries = new ArrayList<>();
+    List<Query> queries = new ArrayList<>();
     for (int number = 0; number < 24; number++) {
-      String json =
-          "{'key': ['%s'], 'measure': %s, 'filter': {%s}, 'threshold': {'absolute': 2000}, 'epsilon': 0.2}"
-              .formatted(
-                  pick(KEYS),
-                  number < 4 ? MEASURES.get(number % 2) : pick(MEASURES),
-                  pick(FILTERS));
-      Query query = QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
+      queries.add(
+          query(pick(KEYS), number < 4 ? MEASURES.get(number % 2) : pick(MEASURES), pick(FILTERS)));
+    }
+    return planOf(queries);
+  }
+
+  private static Query query(String key, String measure, String filter) {
+    String json =
+        "{'key': ['%s'], 'measure': %s, 'filter': {%s}, 'threshold': {'absolute': 2000}, 'epsilon': 0.2}"
+            .formatted(key, measure, filter);
+    return QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static CompiledPlan planOf(List<Query> asked) {
+    List<PlannedQuery> queries = new ArrayList<>();
+    for (Query query : asked) {
+      int number = queries.size();
       queries.add(
           new PlannedQuery(
               number,

@@ -164,7 +164,11 @@ class GatedSwitchTest {
     }
   }
 
-  private void run(Capture capture, StandInCoordinator coordinator, int furtherThreads, Predicate<Switch> mayTick) {
+  private void run(
+      Capture capture,
+      StandInCoordinator coordinator,
+      int furtherThreads,
+      Predicate<Switch> mayTick) {
     try (Switch node = coordinator.switchOn(capture, Clock.of(nowMs::get))) {
       node.allowHelpers(furtherThreads);
       while (coordinator.stats().getEpoch() < EPOCHS) {

@@ -1,0 +1,27 @@
+# PF-955. One distinct count can make the gate pass a whole flood
+
+**Open.** While the gate has no example of a flood, it passes every packet that matches a distinct count whose shape of pair is rare in the plan. That costs the meter's time, and changes no count.
+
+## How it showed
+
+With `carrier,seed=90417` the gate passed 94% of a SYN flood, and 5% with seed 5101. A model that had not written the code found the cause, in virtual time, with a flood of one second.
+
+| | shapes hashed | passed, of all the epoch's packets |
+| --- | ---: | ---: |
+| as it is, in three epochs | 3 | 77.7 to 77.9% |
+| with `PairShapes.WORTH_HASHING` at 1, in four epochs | 4 | 11.9 to 12.1% |
+
+## Cause
+
+The count `spread-10`, of destination ports by source, matched the flood, and had too few others of its shape to be hashed for every record. Such a count has no level, so `Screen.listSampled` passes all that it matches. It sampled 37,500 of those 139 million packets.
+
+A gate that has fallen a whole parcel behind takes an example, and `Screen.markSampled` then hashes every shape. The harness ended a parcel every 18,600 packets, so its gate never took one.
+A flood that the gate keeps up with is passed in the product too, and so is one of several kinds. That was read, and not run.
+
+## What is left
+
+`Screen.listSampled` should hash the matching rows of such counts, as `PairHashSampler.pick` does. Lowering the constant is no fix, since only four shapes have levels.
+
+## Test
+
+`GateTest.aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples` is marked as expected to fail.
