@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -284,6 +285,47 @@ class MergeTest {
     }
   }
 
+  /**
+   * Each first merge takes its guesses from one over other switches. Switches differ a thousandfold
+   * in size, or widely in their levels, so the cutoff and the level rise and fall between merges.
+   */
+  @Property(tries = 400, seed = "770001")
+  @Tag("slow")
+  void wrongGuessesAndKeptCountsChangeNoAnswer(@ForAll long seed) {
+    Random random = new Random(seed);
+    boolean distinct = random.nextBoolean();
+    Epoch epoch =
+        new Epoch(
+            random.nextBoolean() ? SOURCE : BOTH,
+            distinct ? DISTINCT : BYTES,
+            distinct ? "{'absolute': %d}".formatted(50 << random.nextInt(4)) : "{'share': 0.004, 'of': 'matched'}",
+            random,
+            SWITCHES);
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 1 + random.nextInt(5), seed);
+    List<Integer> order = new ArrayList<>(epoch.catalog.enrolled().stream().boxed().toList());
+    int mostReports = random.nextInt(4) == 0 ? 30_000 : 1_000;
+    BitSet arrived = new BitSet();
+    for (int round = 0; round < 3; round++) {
+      Collections.shuffle(order, random);
+      merge.forgetAnswers();
+      for (int count = 1 + random.nextInt(8); count <= SWITCHES; count += 1 + random.nextInt(4)) {
+        List<Integer> counted = order.subList(0, count);
+        for (int device : counted) {
+          if (!arrived.get(device)) {
+            arrived.set(device);
+            int level = 32 + random.nextInt(2) * random.nextInt(3) * random.nextInt(24);
+            long quantum = distinct ? 1 : 1L << random.nextInt(11);
+            epoch.report(merge, device, random.nextInt(mostReports), level, quantum);
+          }
+        }
+        if (random.nextBoolean()) {
+          merge.sortAhead();
+        }
+        epoch.checkNextRevision(merge, counted::contains);
+      }
+    }
+  }
+
   @Example
   void aRevisionSendsOnlyTheLateSwitchsCounts() {
     Epoch epoch = new Epoch(SOURCE, DISTINCT, 400, new Random(4));
@@ -371,9 +413,12 @@ class MergeTest {
     }
 
     Epoch(String key, String measure, long threshold, Random random, int switches) {
+      this(key, measure, "{'absolute': %d}".formatted(threshold), random, switches);
+    }
+
+    Epoch(String key, String measure, String threshold, Random random, int switches) {
       this.random = random;
-      String json =
-          "{'key': %s, 'measure': %s, 'threshold': {'absolute': %d}, 'epsilon': 0.5, 'name': 'q'}";
+      String json = "{'key': %s, 'measure': %s, 'threshold': %s, 'epsilon': 0.5, 'name': 'q'}";
       Query parsed =
           QueryJson.parse(
               json.formatted(key, measure, threshold).replace('\'', '"').getBytes(UTF_8));
