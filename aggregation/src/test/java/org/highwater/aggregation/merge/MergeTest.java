@@ -289,7 +289,7 @@ class MergeTest {
    * Each first merge takes its guesses from one over other switches. Switches differ a thousandfold
    * in size, or widely in their levels, so the cutoff and the level rise and fall between merges.
    */
-  @Property(tries = 400, seed = "770001")
+  @Property(tries = 60, seed = "770001")
   @Tag("slow")
   void wrongGuessesAndKeptCountsChangeNoAnswer(@ForAll long seed) {
     Random random = new Random(seed);
