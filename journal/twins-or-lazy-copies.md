@@ -75,8 +75,8 @@ The gain was not measured on real processes. By the first table, the copies that
 
 ## Cost
 
-- A light switch may die together with its home after a first answer and before a slow switch's revision. The slow switch then extends that answer, which is true but may be `degraded`, and comes 30 s late while the home is away.
-- The same holds for an epoch of 4 MB or more for as long as the coordinators are short of processors.
+- A light switch may die together with its home after a first answer and before a slow switch's revision. The slow switch then extends that answer, which is true but may be `degraded`. At first it also came 30 s late while the home was away, which [broke a promise](bugs/M-901-slow-switch-waits-for-a-dead-home.md).
+- The same holds for an epoch of 4 MB or more for as long as the coordinators are short of processors. If over 0.1% of the switches are late, that revision does wait 30 s.
 - The product has about 130 more lines. `CopyQueue`, `CopyRate`, the wait for copies and the extended cutoff all stay.
 
 `PartialAnswersTest` has a slow switch, one that stays away, and a shortage.

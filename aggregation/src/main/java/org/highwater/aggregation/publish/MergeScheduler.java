@@ -477,7 +477,7 @@ public final class MergeScheduler {
     boolean hasWaited =
         owed.trigger() == Trigger.EXTENSION
             ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
-                >= extensionDelayMs(catalog)
+                >= extensionDelayMs(catalog, owed.reports().switches())
             : now - state.revisableSinceMs >= revisionDelayMs(epoch, catalog)
                 || state.available == state.availableAtMissedEdit
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
@@ -501,11 +501,14 @@ public final class MergeScheduler {
 
   /**
    * A report may only be out of reach, or wait for a link, and a late revision beats a wide one.
+   * But no copies are made for a few slow switches, so their revision must not depend on an
+   * aggregator that is away. So few switches seldom widen a bound by much.
    */
-  private int extensionDelayMs(Catalog catalog) {
-    return mesh.view().members().size() < catalog.aggregators().size() || mesh.areLinksPaced()
-        ? Epochs.LATE_REPORT_MS
-        : EXTENSION_DELAY_MS;
+  private int extensionDelayMs(Catalog catalog, BitSet added) {
+    boolean awaitsAggregator =
+        mesh.view().members().size() < catalog.aggregators().size()
+            && added.cardinality() > SlowSwitches.mostLeftOut(catalog);
+    return awaitsAggregator || mesh.areLinksPaced() ? Epochs.LATE_REPORT_MS : EXTENSION_DELAY_MS;
   }
 
   /**
@@ -626,8 +629,10 @@ public final class MergeScheduler {
       // The news of a spare copy can overtake that of the same report at its home.
       return;
     }
+    // A switch that had no home at the request is in no share, though its report may be whole.
     boolean suits =
         isDelivered
+            && includes(attempt.shares.switches(), available)
             && includes(attempt.awaited, needed)
             && (trigger != null || asksTheRightQueries(epoch, attempt, catalog));
     if (!suits || (trigger != null && prepared(state, available) != null)) {

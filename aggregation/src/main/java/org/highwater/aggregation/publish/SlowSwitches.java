@@ -177,7 +177,7 @@ public final class SlowSwitches {
         .orElse(Double.POSITIVE_INFINITY);
   }
 
-  private static int mostLeftOut(Catalog catalog) {
+  static int mostLeftOut(Catalog catalog) {
     return catalog.enrolled().size() / AT_MOST_ONE_IN;
   }
 

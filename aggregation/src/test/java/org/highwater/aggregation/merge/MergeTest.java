@@ -298,7 +298,9 @@ class MergeTest {
         new Epoch(
             random.nextBoolean() ? SOURCE : BOTH,
             distinct ? DISTINCT : BYTES,
-            distinct ? "{'absolute': %d}".formatted(50 << random.nextInt(4)) : "{'share': 0.004, 'of': 'matched'}",
+            distinct
+                ? "{'absolute': %d}".formatted(50 << random.nextInt(4))
+                : "{'share': 0.004, 'of': 'matched'}",
             random,
             SWITCHES);
     LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 1 + random.nextInt(5), seed);

@@ -37,6 +37,9 @@ class LastResortTest {
   /** With these it mostly does, so it races with the last resort. */
   private static final int BORDERLINE_TASK_MS = 470;
 
+  /** With these it nearly always ends just before the last resort. */
+  private static final int TIGHT_TASK_MS = 400;
+
   private Timeline timeline;
   private SimulatedCluster cluster;
 
@@ -52,6 +55,12 @@ class LastResortTest {
             answersOvertakenOnTime(4, BORDERLINE_TASK_MS)
                 + answersOvertakenOnTime(7, BORDERLINE_TASK_MS))
         .isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void answersAreOnTimeAndAreCompletedWhenMergesJustEndInTime(long seed) {
+    answersOvertakenOnTime(seed, TIGHT_TASK_MS);
   }
 
   /** Checks every answer, and returns how many were the last resort's. */
@@ -204,6 +213,11 @@ class LastResortTest {
   @Test
   void soAreTheyWhenTheyRaceWithAMerge() {
     answersAreTrueAndFinalThroughFaults(BORDERLINE_TASK_MS);
+  }
+
+  @Test
+  void answersAreTrueAndFinalThroughFaultsWhenMergesJustEndInTime() {
+    answersAreTrueAndFinalThroughFaults(TIGHT_TASK_MS);
   }
 
   private void answersAreTrueAndFinalThroughFaults(int slowTaskMs) {

@@ -3,7 +3,13 @@ package org.highwater.lab.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,6 +44,31 @@ class PartialAnswersTest {
         .containsExactly(false, true);
     assertThat(copiedBytes()).isEqualTo(copiedBefore);
     assertThat(saves()).isEqualTo(savesBefore);
+  }
+
+  /** No copy was made of the dead switch's report, so the slow one can only extend the answer. */
+  @Test
+  void aSlowSwitchIsRevisedOnTimeThoughAnotherDiesWithItsHome() {
+    long last = FIRST - 1;
+    start(Scenario.FLOODED_FLEET, 1, last - 2);
+    for (long epoch = last - 2; epoch <= last; epoch++) {
+      timeline.at(Epochs.closeMs(epoch) - 50, () -> cluster.switches.get(7).pause(1_500));
+    }
+    timeline.runUntil(Epochs.closeMs(last) + 900);
+    cluster.coordinators.stream()
+        .filter(each -> each.isHomeOf(20))
+        .forEach(home -> cluster.network.crash(home.host, false));
+    cluster.network.crash(cluster.switches.get(20), false);
+    timeline.runUntil(Epochs.closeMs(last) + 1_450 + Epochs.REVISION_MS);
+
+    long query = cluster.seen.queries.keySet().iterator().next();
+    assertThat(cluster.seen.revisions(query, last))
+        .allMatch(revision -> revision.answer().status() == Answer.Status.OK)
+        .extracting(revision -> revision.answer().missing().toString())
+        .containsExactly("7", "");
+    Findings findings = new Evidence(cluster, new Faults()).check(Invariant.ofTruth());
+    assertThat(findings.checked()).containsKey(Promise.BOUND);
+    assertThat(findings.broken()).doesNotContainKey(Promise.BOUND);
   }
 
   @ParameterizedTest
