@@ -24,6 +24,9 @@ The sections below list every decision.
 
 ## Counting on a switch
 
+- [The gate and its queue](the-gate.md)
+- [Confining a flood to the queries that it matches](confining-a-flood.md)
+- [Why fewer answers were `ok` in a storm](ok-in-a-storm.md)
 - [Looking keys up on any thread](looking-up-on-any-thread.md)
 - [Prompt seals in a storm](prompt-seals.md)
 - [Token buckets in place of count-min cells](token-buckets.md)
@@ -44,6 +47,9 @@ The sections below list every decision.
 
 ## Admission
 
+- [Pricing the epoch's start as it really is](pricing-the-start.md)
+- [Submissions that do not wait, and coordinators that stand by](submissions-do-not-wait.md)
+- [Why churn wore 497 queries down to 477](churn-and-storms.md)
 - [The standard mix on full links](the-mix-on-full-links.md)
 - [The last four queries on `wide` and `kestrel`](the-last-four-queries.md)
 - [Admission, refitted](admission-refit.md)
@@ -58,6 +64,14 @@ The sections below list every decision.
 
 ## Merging and publishing
 
+- [The short merge](short-merge.md)
+- [Sites in the product](sites.md)
+- [Warm links between sites](warm-links.md)
+- [Round trips of up to 300 ms](long-round-trips.md)
+- [Not waiting for slow switches](slow-switches.md)
+- [Revisions that build on the first merge](cheap-revisions.md)
+- [Hot twins, or lazy copies](twins-or-lazy-copies.md)
+- [One change of the view for one pause](one-change-for-a-pause.md)
 - [What a merge costs, and what lowered it](merge-cost.md)
 - [Copying only what a switch cannot send again](lazy-spare-copies.md)
 - [When an epoch is finished](finished-epochs.md)
@@ -112,6 +126,7 @@ The sections below list every decision.
 
 ## For operators
 
+- [Series](history.md)
 - [A threshold for each customer, and top N](thresholds-by-label.md)
 - [AS numbers, the output interface and negation](routing-fields-and-negation.md)
 - [Early notices](early-notices.md)

@@ -611,3 +611,20 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [G-232](G-232-port-counted-again-at-a-bundles-member.md). A port that samples itself was counted again at a bundle's member
 - [Q-1301](Q-1301-chosen-threshold-above-its-ceiling.md). A chosen threshold passed 0.5% of the traffic where that would have fitted
 - [Q-1302](Q-1302-overview-edited-back-and-forth.md). In a busy cluster the overview's queries were edited back and forth
+- [M-901](M-901-slow-switch-waits-for-a-dead-home.md). A slow switch's revision comes 30 s late if another switch dies with its home
+- [M-902](M-902-standing-merge-omits-a-whole-report.md). A standing merge leaves a whole report to a revision
+- [PF-1901](PF-1901-switches-keep-the-first-round-trip.md). A switch ignored a change in the measured round trip
+- [PF-1902](PF-1902-a-slow-switch-that-moved-seemed-idle.md). A large slow switch that changed homes was taken to be idle
+- [PF-951](PF-951-a-parcels-totals-came-too-soon.md). Behind a gate, a cold epoch degraded over 100 queries inside their envelopes
+- [PF-952](PF-952-the-mix-saw-only-what-passed-the-gate.md). A gated switch did not tell admission of a shift in traffic that no query sampled
+- [PF-953](PF-953-totals-filled-the-gates-queue.md). The gate's queue held fewer packets than admission counted on
+- [PF-954](PF-954-a-short-burst-defeats-the-forecast.md). A short burst on an idle network degrades a capture's shares inside their envelopes
+- [PF-955](PF-955-one-count-opens-the-gate-to-a-flood.md). One distinct count can make the gate pass a whole flood
+- [PF-956](PF-956-a-captures-price-is-not-its-own.md). A capture's price does not follow its IPv6 traffic or its threads
+- [PF-957](PF-957-a-cold-or-flooded-epoch-degrades-a-few.md). A full link's cold or flooded epoch sometimes degrades a few queries inside their envelopes
+- [Q-1401](Q-1401-first-prices-were-noisy.md). A plan that fits was sometimes refused after the switches' first epoch
+- [Q-1402](Q-1402-absolute-threshold-on-idle-samples.md). On idle sampled input, admission chose an absolute threshold
+- [Q-1403](Q-1403-statistics-were-not-waited-for.md). A request did not wait for the statistics that it was meant to wait for
+- [Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md). A request just after the close can miss a flood that no switch noticed
+- [Q-1405](Q-1405-statistics-that-had-come-were-not-used.md). A request did not use statistics that had already come
+- [Y-1](Y-1-ready-before-its-history.md). A coordinator was ready before it had copied its history

@@ -66,6 +66,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Testing the roster, the live views and departed labels](testing-the-roster-and-departed-labels.md)
 - [The spool under faults](the-spool-under-faults.md)
 - [The main job and the build, after the known losses were ended](after-the-known-losses.md)
+- [The main job after the short merge](after-the-short-merge.md)
+- [Testing the gate, floods and the start's price](testing-the-gate-and-floods.md)
 
 ## Trials as a user
 
