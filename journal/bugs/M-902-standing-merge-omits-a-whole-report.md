@@ -18,7 +18,7 @@ Our first attempt looked for such reports before the close, and changed nothing:
 
 ## Test
 
-`StandingMergeTest`.
+`StandingMergeTest`. Two cases of `StolenKeyIT` had failed in the same way. That class and `CostlyFramesIT` pass with the fix.
 
 ## Cost
 
