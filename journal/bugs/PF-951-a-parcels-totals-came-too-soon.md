@@ -25,7 +25,16 @@ That mechanism is inferred from the table. The first guess was that only an epoc
 ## Fix
 
 `GatedEpoch.takeTotals` counts an even part of the totals for each 1,024 rows. They are exact again at the parcel's last row, and so at every seal.
-The oracle found no wrong answer among the 488 of such an epoch. A warm epoch's reports fell from about 690 kB to 670. Its time was not measured apart from the machine's load.
+The oracle found no wrong answer among the 488 of such an epoch. A warm epoch's reports fell from about 690 kB to 670.
+
+`LiveLinkBenchmark` then ran 492 queries on real threads against the clock, in a cold JVM, at a load of 25 to 50. It ran three times each before and after this fix and its two neighbours.
+
+| | first epoch, degraded | first epoch, millions dropped | calm epochs, in one run |
+| --- | --- | --- | --- |
+| before | 107, 187, 135 | 41, 52, 50 | 2.0 to 2.2 cores, no drop, at most 7 ms late |
+| after | 28, 9, 1 | 51, 47, 37 | 1.7 to 2.2 cores, no drop, at most 7 ms late |
+
+So a cold JVM on a full link still drops most of its first epoch, and degrades a few queries.
 
 ## Test
 

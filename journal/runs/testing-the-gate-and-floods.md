@@ -1,6 +1,6 @@
 # Testing the gate, floods and the start's price
 
-A model that had not written the code read it, and ran it in virtual time from `fe7f289c`, on a busy machine. **It found no wrong `ok` answer.** No cluster was started, and no real capture was made.
+A model that had not written the code read it, and ran it in virtual time from `fe7f289c`, on a busy machine. **It found no wrong `ok` answer.** `OwnCaptureIT` and `LiveLinkBenchmark` ran after the fixes. No gate was tried behind a real capture.
 
 ## What held
 
