@@ -45,7 +45,7 @@ The first form kept the old limit of a rise by 2%. That was landed before it had
 A tenth of `wide`'s switches also forecast more bytes in every epoch, as they did before, because of large flows. So a forecast says whether the records themselves changed. Those switches may carry 2% of the traffic before requests wait, and all forecasts together 25%.
 Of the mix, 14 filters on `wide` and 8 on `kestrel` have under four records. So about one single request in 100 still waits, and so does a batch of the mix that comes in an epoch's first 1.5 s.
 
-What is given up: a flood on a filter that already had traffic, and that is under 8% at nearly every switch, is in envelopes only 2 to 3 s after its first close.
+What is given up: a flood on a filter that already had traffic, and that is under 8% at nearly every switch, is in envelopes only once its statistics are in ([Q-1404](bugs/Q-1404-an-unnoticed-flood-is-not-waited-for.md)).
 
 ## Waiting for switches
 
