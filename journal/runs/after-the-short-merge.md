@@ -13,12 +13,13 @@ No answer was wrong or missing. Answers were compared with one process's merge o
 | rough seals, and no stolen time | `fe7f289c` | 5 | 360 | 988 | 29 |
 | rough, with `--late-ms 0` | `fe7f289c` | 5 | 712 | 892 | 29 |
 | three sites, rough | `39ee967a` | 5 | 1,506 | 1,849 | 33 |
-| the same, losing one packet in 10,000 | `39ee967a` | 5 | 1,488 | 1,683 | 32 |
+| the same, on a host that withheld time | `ac717dd6` | 5 | 1,225 | **3,732** | 46 |
+| at `39ee967a`, losing one packet in 10,000 | `39ee967a` | 5 | 1,488 | 1,683 | 32 |
 | three sites, rough, `--fault lose-site` | `39ee967a` | 5 | 1,468 | 3,113 | 43 |
 | `storm-up --fault kill-two`, rough | `39ee967a` | 5 | 1,754 | 2,101 | 48 |
 | the same with ZGC | `39ee967a` | 5 | 2,569 | 4,977 | 68 |
 
-The runs of `fe7f289c` also printed a line for each step of a merge.
+The runs of `fe7f289c` and `ac717dd6` also printed a line for each step of a merge.
 
 ## What they show
 
@@ -26,7 +27,7 @@ The runs of `fe7f289c` also printed a line for each step of a merge.
 - **ZGC is worse.** It used 44% more processor time, and 11 of 13 epochs lacked healthy switches.
 - **A lost site costs 2.3 s, and its return 3.1 s.** Two epochs lacked up to 411 healthy switches. The target is 1.5 s with all.
 - **Stolen time costs far more than the third that is stolen.** With rough seals alone the wait is 360 ms, of which about 250 are the slowest seal. With the theft too it is 585 to 996. In the slow epochs the last sketch left 300 to 700 ms after its aggregator had all its switches, against 50 to 100 without theft.
-- **Three rough sites take 1.5 s, where smooth ones take 0.56.** That is not traced, and is the largest gap.
+- **Three rough sites take 1.5 s, where smooth ones take 0.56.** That is the largest gap. In the one traced run, 710 MB crossed between the sites in 5 s, which is more than all the reports, so copies are the first suspect. That run began with five epochs of 3.7 to 5.3 s, four of them in its warm-up, and ended at 0.9 to 1.2 s.
 - The same code's median varied by 1.7 times between hosts, so only runs that alternate on one host can be compared.
 - The first epoch after the mix is admitted takes 1.5 to 3.1 s in three sites. It has no guessed sketches, cold code and cold links. Links to a likely next leader are not warmed either.
 

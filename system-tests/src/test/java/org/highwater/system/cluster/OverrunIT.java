@@ -61,7 +61,8 @@ class OverrunIT {
             .switchesPerProcess(SWITCHES);
     try (Cluster cluster = Cluster.up(spec);
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
-      awaitStats(client, Epochs.at(System.currentTimeMillis()) + 1);
+      // The plan takes 94% of a switch, which is within the noise of one epoch's sample.
+      awaitStats(client, Epochs.at(System.currentTimeMillis()) + 2);
       List<Reader> neighbours = submit(client, NEIGHBOURS);
       List<Reader> overrunning = submit(client, OVERRUNNING);
 
