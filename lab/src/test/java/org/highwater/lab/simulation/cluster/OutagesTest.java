@@ -4,6 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.highwater.core.history.Point;
+import org.highwater.core.query.Threshold;
+import org.highwater.lab.oracle.SeriesRules;
+import org.highwater.state.history.SeriesReader;
+import org.highwater.state.history.StepFiles;
+import org.highwater.state.model.StoredQuery;
+import org.junit.jupiter.api.io.TempDir;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -535,6 +545,58 @@ class OutagesTest {
     assertThat(missingFrom(EPOCH + 3, EPOCH + 5))
         .hasSize(3)
         .allMatch(each -> each.endsWith("lacks " + (cluster.switches.size() - 1)));
+  }
+
+  /** Switch 0 is cut off through edits of the filter and of the threshold's kind. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100})
+  void aSeriesCountsEachEpochByItsOwnVersionThoughASwitchMissedTheEdits(
+      int leftOut, @TempDir Path noFiles) throws IOException {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'keep_days': 1");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    cutOffUntil(0, Epochs.closeMs(EPOCH + 5));
+    leaveOutOfTheFirstQuery(leftOut);
+    timeline.runUntil(Epochs.startMs(EPOCH + 3));
+    editTheFirstQuery(query -> query.withThreshold(Threshold.absolute(200_000)));
+    timeline.runUntil(Epochs.startMs(EPOCH + 14));
+    editTheFirstQuery(query -> query.withFilter(Filter.ALL));
+    timeline.runUntil(Epochs.startMs(EPOCH + 90));
+
+    ClusterState state = cluster.seen.state();
+    StoredQuery stored = state.queries().find(1).orElseThrow();
+    Function<Answer, Map<Long, Long>> exact =
+        answer ->
+            Question.SOURCES
+                .count(
+                    answer.contributors().stream()
+                        .filter(stored.at(answer.epoch()).query().filter()::includesDevice)
+                        .boxed()
+                        .flatMap(id -> cluster.traffic.flows(id, answer.epoch()).stream())
+                        .toList())
+                .values();
+    assertThat(stored.versions()).hasSize(4);
+    assertThat(missingFrom(EPOCH + 3, EPOCH + 20)).isEmpty();
+    for (int minutes : List.of(1, 5)) {
+      List<Point> points =
+          new SeriesReader(
+                  state.history().of(stored.planned()),
+                  new StepFiles(noFiles, state.unwrittenSteps()),
+                  0,
+                  Long.MAX_VALUE,
+                  minutes,
+                  state.history().completeBelowMinute(stored.planned()))
+              .points(SeriesReader.Selection.ALL);
+      assertThat(points).isNotEmpty();
+      for (Point point : points) {
+        long first = Epochs.at(point.startMs());
+        List<Answer> answers =
+            LongStream.range(Math.max(first, stored.planned().firstEpoch()), first + 12L * minutes)
+                .mapToObj(epoch -> cluster.seen.revisions(1, epoch).getLast().answer())
+                .toList();
+        assertThat(SeriesRules.faults(point, answers, 0.1, exact, Question::keyOf)).isEmpty();
+      }
+    }
   }
 
   private void cutOffUntil(int device, long healMs) {
