@@ -82,6 +82,9 @@ export function OverviewPage({ me, status, queries, recent, params }) {
       <${RangeTools} range=${range} oldest=${oldest} onChange=${adjust} />
     </div>
     <${Failure} error=${change.error} />
+    ${shown.some(({ query }) => !query.keep_days) && html`
+      <${Notice} tone="warn" title="This overview keeps no history">An earlier release turned it on. Once an administrator turns it off and on again, it keeps 400 days.<//>
+    `}
     <div class="overview">
       ${PANELS.map(([name, Panel, title, heading]) => {
         const saved = queries.get(ids.get(name));

@@ -22,7 +22,7 @@ const MARGIN_EPOCHS = 12;
 export const finestStep = (from) => (dueEpoch() - from + MARGIN_EPOCHS > 40 * EPOCHS_A_DAY ? 720 : dueEpoch() - from + MARGIN_EPOCHS > 2 * EPOCHS_A_DAY ? 60 : 12);
 /** The oldest epoch that a query's series may have. After a restore, that is before the query's own first epoch. */
 export const oldestKeptBy = ({ query, submitted_at_ms: sinceMs }) =>
-  Math.max(Math.floor(sinceMs / EPOCH_MS), dueEpoch() - query.keep_days * EPOCHS_A_DAY + MARGIN_EPOCHS);
+  Math.max(Math.floor(sinceMs / EPOCH_MS), query.keep_days ? dueEpoch() - query.keep_days * EPOCHS_A_DAY + MARGIN_EPOCHS : 0);
 
 /** The step of a range in epochs. It is 1 if the range has few enough answers to show them all. */
 export function stepOf({ from, to, oldestAnswer }, mostAnswers) {
@@ -107,7 +107,7 @@ export function useSeries(saved, { from, to, oldestAnswer, step }, newest) {
         if (range.from < last?.from) [steps, answers] = [[], []];
         try {
           steps = steps.filter((point) => endOf(point) > range.from && endOf(point) - step <= range.to);
-          if (step > 1) steps = [...steps, ...(await readSteps(saved, steps.length ? endOf(steps.at(-1)) : range.from, range.to, step, signal))];
+          if (step > 1 && saved.query.keep_days) steps = [...steps, ...(await readSteps(saved, steps.length ? endOf(steps.at(-1)) : range.from, range.to, step, signal))];
           const first = Math.max(range.from, range.oldestAnswer, steps.length ? endOf(steps.at(-1)) : 0);
           const unsettled = answers.find((point) => point.lacksSwitches && point.epoch > last.newest - OPEN_EPOCHS) ?? answers.at(-1);
           const start = Math.max(first, unsettled?.epoch ?? 0);

@@ -67,6 +67,25 @@ class ConsoleOverviewIT extends ConsoleLab {
     browser.awaitText("main", "An administrator can turn it on");
   }
 
+  /** No request makes such an overview any more, so an ordinary window stands in for its query. */
+  @Test
+  void anOverviewFromBeforeSeriesIsPlottedFromItsAnswers() {
+    SavedQuery unkept =
+        submit("SELECT dst_ip/24 BY SUM(bytes) OVER 30s WITHIN 0.5 LIMIT 12 NAMED 'unkept'");
+    browser.run(
+        """
+        const [real, panels] = [window.fetch, [{ panel: 'destinations', id: arguments[0] }]];
+        window.fetch = (url, ...rest) =>
+          String(url).endsWith('/v1/overview') ? Promise.resolve(Response.json({ panels })) : real(url, ...rest);
+        """,
+        unkept.id());
+    browser.go("");
+    browser.awaitText(".largest", VICTIM);
+    browser.awaitText("main", "This overview keeps no history");
+    browser.run("location.reload()");
+    client.cancel(unkept.id());
+  }
+
   /** Half a day is too long for answers, so its rows can come only from the series. */
   private void assertThatItsSeriesArePlotted() {
     JsonNode destinations = client.call(Request.get("/v1/overview")).at("/panels/2");
