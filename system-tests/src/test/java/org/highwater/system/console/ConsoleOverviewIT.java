@@ -71,7 +71,7 @@ class ConsoleOverviewIT extends ConsoleLab {
   @Test
   void anOverviewFromBeforeSeriesIsPlottedFromItsAnswers() {
     SavedQuery unkept =
-        submit("SELECT dst_ip/24 BY SUM(bytes) OVER 30s WITHIN 0.5 LIMIT 12 NAMED 'unkept'");
+        submit("SELECT dst_ip/24 HAVING SUM(bytes) > 2% OVER 30s WITHIN 0.5 LIMIT 12");
     browser.run(
         """
         const [real, panels] = [window.fetch, [{ panel: 'destinations', id: arguments[0] }]];
@@ -82,7 +82,6 @@ class ConsoleOverviewIT extends ConsoleLab {
     browser.go("");
     browser.awaitText(".largest", VICTIM);
     browser.awaitText("main", "This overview keeps no history");
-    browser.run("location.reload()");
     client.cancel(unkept.id());
   }
 
