@@ -1,0 +1,23 @@
+# PF-1903. Two coordinators of an excluded site pass the lead back and forth
+
+**Open.** A cut between the leader's site and one other can make an answer late.
+
+## How it showed
+
+Found by a model that had not written the code, with `lab chaos --sites 3 --round-trip-ms 300 --coordinators 5 --seed 8831 --kinds kill-leader,lose-site,cut-sites-one-way --queries 100`.
+One one-way cut began 126 ms after a close, and that epoch's answers were read after 4.9 to 5.1 s. They were right. The leader's site gave up the lead four times in 4.3 s.
+`lab sim --scenario FAR_SITES --seeds 5068 --trace` shows the same exchange at 15.620 and 15.726.
+
+## Cause
+
+A leader that is out of the view hands over to the follower with the newest log. That is its neighbour, which the same cut has put out of the view, and which hands back. Each turn costs an election across sites, and nothing is committed meanwhile.
+
+## What was tried
+
+`ReportNode.adviseLog` named a reachable, working voter in another site as the successor. In the simulated seed the lead then moved once.
+On real processes the same seed had one hand-over, and still failed: that epoch took 3,458 ms, and lacked healthy switches. The killed leader's epoch then had only 32% of the switches, where the first run had all.
+It was not kept. A named transfer has a longer timeout than a resignation, and no fallback, which may slow the loss of a whole site.
+
+## Test
+
+None yet, beyond those two commands.
