@@ -68,6 +68,10 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [The main job and the build, after the known losses were ended](after-the-known-losses.md)
 - [The main job after the short merge](after-the-short-merge.md)
 - [Testing the gate, floods and the start's price](testing-the-gate-and-floods.md)
+- [Sites, long round trips and slow switches](sites-and-slow-switches.md)
+- [Submissions and their envelopes](submissions-and-their-envelopes.md)
+- [Testing series](testing-series.md)
+- [Testing the short merge, kept merges and lazy safeguards](testing-the-short-merge.md)
 
 ## Trials as a user
 
