@@ -42,3 +42,26 @@ We guessed that stolen time makes an aggregator miss its sort, which has only th
 | that, and combining coupons 600 ms before it in place of 190 | 641 | 1,342 |
 
 That is noise, so neither was kept. But that host did not show the long sketches, so the guess is not refuted either. A profile of the wait had no method above 5% of the workers' samples.
+
+## The smooth storm, against `2fe60105`
+
+`lab bench storm-up --fault kill-two --coordinators 5 --profile kestrel --recorded --seed 664019 --oracle-seconds 0 --warm-up 4 --epochs 4`, with `--smooth` on the newer code. The two alternated on one quiet VM, in one site. Every answer had every switch.
+
+| | `2fe60105` | `c34aba9e` |
+| --- | --- | --- |
+| median wait, ms | 709, 750, 708 | 732, 752, 775 |
+| slowest | 1,432, 1,536, 1,382 | 1,463, 1,361, 1,457 |
+| CPU-seconds an epoch | 53, 51, 48 | 51, 48, 47 |
+| `ok` | 96.3% | 97.3% |
+
+So in one site a storm gains no time from the short merge, which saves trips and not work.
+
+## The build
+
+| commit | result |
+| --- | --- |
+| `fe7f289c`, beside other work | 4,620 passed and 3 failed, all from [M-902](../bugs/M-902-standing-merge-omits-a-whole-report.md), which is fixed. |
+| `c34aba9e`, while the host withheld about 40% of the processors' time | It was stopped after 20 minutes, with 28 jobs passed and 9 failed. Jobs took up to 2.5 times as long as before. |
+
+All nine had passed at `fe7f289c`, and none was changed. `ScenariosIT`, two runs of `ChaosIT`, `SitesIT`, `RouterExportsIT` and `AdmissionIT` were late, or lacked switches. `FuzzIT` got empty answers after 530 s, probably because its trace had ended.
+Two are untraced, and may be faults of the product: `EarlyNoticesIT` had its rule refused as too low for its samples, and in `FloodIT` an endless body was not held back. As with [K-44](../bugs/K-44-fault-runs-failed-untraced.md), nothing shows that the shortage is the only cause.
