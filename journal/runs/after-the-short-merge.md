@@ -65,3 +65,6 @@ So in one site a storm gains no time from the short merge, which saves trips and
 
 All nine had passed at `fe7f289c`, and none was changed. `ScenariosIT`, two runs of `ChaosIT`, `SitesIT`, `RouterExportsIT` and `AdmissionIT` were late, or lacked switches. `FuzzIT` got empty answers after 530 s, probably because its trace had ended.
 Two are untraced, and may be faults of the product: `EarlyNoticesIT` had its rule refused as too low for its samples, and in `FloodIT` an endless body was not held back. As with [K-44](../bugs/K-44-fault-runs-failed-untraced.md), nothing shows that the shortage is the only cause.
+
+We ran the nine again to learn the cause, while up to 56% of the time was withheld. Five passed, and both runs of `ChaosIT` passed at a third try. **`ScenariosIT` and `FloodIT` failed all three times, and are open.**
+`ScenariosIT` failed twice in its storms, and once in `before-traffic`. `FloodIT.anEndlessBodyBehindAnotherRequestIsNotKept` failed in two of those runs, and again when it was run alone. The format and the static checks pass.
