@@ -68,3 +68,4 @@ Two are untraced, and may be faults of the product: `EarlyNoticesIT` had its rul
 
 We ran the nine again to learn the cause, while up to 56% of the time was withheld. Five passed, and both runs of `ChaosIT` passed at a third try. **`ScenariosIT` and `FloodIT` failed all three times, and are open.**
 `ScenariosIT` failed twice in its storms, and once in `before-traffic`. `FloodIT.anEndlessBodyBehindAnotherRequestIsNotKept` failed in two of those runs, and again when it was run alone. The format and the static checks pass.
+Alone it passed once at `a409e46f`. By our reading it is a race in code that did not change: if the body fills the connection before a worker takes the stream's request, `Dispatcher.enqueue` refuses that one with a 503. The second request then gets a 401, and its body is read and thrown away without a limit. Closing the connection after that 503 should end it, and was not tried.
