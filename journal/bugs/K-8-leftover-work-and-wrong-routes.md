@@ -30,4 +30,7 @@ Nobody can know what a dead switch would have seen, and a route that stays for e
 ## Cost
 
 A client that pipelines deeply gets 503s while its token's four threads are busy.
+
+It also got them while all threads were idle, if one was slow to wake: the request could still be taken from the pool's queue. That made `FloodIT.anEndlessBodyBehindAnotherRequestIsNotKept` fail on a busy machine, since the refused request no longer held back the body behind it.
+Our first idea was to close the connection after the 503, which would have hidden that the 503 was needless. Now only a request that is behind others is refused (`WorkersTest`).
 If an attack ends in the very epoch in which any switch goes away for over 40 s, its alert and route last up to five minutes longer. A rule's saved progress has two new fields.

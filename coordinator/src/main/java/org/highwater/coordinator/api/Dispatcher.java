@@ -228,7 +228,7 @@ final class Dispatcher {
     // Or a sender could go, and leave a request in the queue for each connection that it had.
     exchange.whileUnwatched(
         () -> {
-          if (waiting.withdraw()) {
+          if (waiting.withdrawIfBehindOthers()) {
             Problem busy = new Problem(Problem.Kind.OVERLOADED, "too much is pipelined to wait");
             exchange.resume(() -> finish(exchange, endpoint, counted(busy), sample));
           }

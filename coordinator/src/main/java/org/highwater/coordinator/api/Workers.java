@@ -25,9 +25,28 @@ final class Workers implements AutoCloseable {
   private static final int THREADS_WITHOUT_TOKEN = 1;
 
   /** A task that was submitted. */
-  interface Waiting {
+  final class Waiting {
+    private final String id;
+    private final Caller caller;
+    private final Runnable task;
+
+    private Waiting(String id, Caller caller, Runnable task) {
+      this.id = id;
+      this.caller = caller;
+      this.task = task;
+    }
+
     /** False if it has begun, or was withdrawn before. */
-    boolean withdraw();
+    boolean withdraw() {
+      return Workers.this.withdraw(id, caller, task);
+    }
+
+    /** False also if it waits only for an idle thread to wake. */
+    boolean withdrawIfBehindOthers() {
+      synchronized (Workers.this) {
+        return (caller.waiting.contains(task) || turns > threads.getCorePoolSize()) && withdraw();
+      }
+    }
   }
 
   private static final class Caller {
@@ -46,6 +65,9 @@ final class Workers implements AutoCloseable {
   private final Runnable inBacklog;
   private final int perToken;
   private final int perUnlimitedToken;
+
+  /** The tasks that have had their caller's turn, and have not ended. */
+  private int turns;
 
   private Workers(String name, int count, int perToken, int perUnlimitedToken, Runnable inBacklog) {
     this.inBacklog = inBacklog;
@@ -104,7 +126,7 @@ final class Workers implements AutoCloseable {
     } else {
       caller.waiting.add(task);
     }
-    return () -> withdraw(id, caller, task);
+    return new Waiting(id, caller, task);
   }
 
   private synchronized boolean withdraw(String id, Caller caller, Runnable task) {
@@ -117,6 +139,7 @@ final class Workers implements AutoCloseable {
   }
 
   private void start(String id, Runnable task) {
+    turns++;
     Runnable entry = () -> run(id, task);
     queued.put(task, entry);
     threads.execute(entry);
@@ -137,6 +160,7 @@ final class Workers implements AutoCloseable {
   }
 
   private synchronized void startNext(String id) {
+    turns--;
     Caller caller = callers.get(id);
     if (!requireNonNull(caller).waiting.isEmpty()) {
       Runnable next = caller.waiting.iterator().next();

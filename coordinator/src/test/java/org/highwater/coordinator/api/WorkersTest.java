@@ -12,6 +12,30 @@ import org.junit.jupiter.api.Test;
 
 class WorkersTest {
   @Test
+  void aRequestThatHasAnIdleThreadIsNotBehindOthers() throws InterruptedException {
+    Token ann = Token.newBuilder().setId("ann").setUnlimited(true).build();
+    Semaphore ran = new Semaphore(0);
+    try (Workers workers = Workers.of(Work.GENERAL, () -> {})) {
+      // The first 64 each start a thread, and the rest pass through the pool's queue.
+      for (int i = 0; i < 500; i++) {
+        assertThat(workers.submit(ann, ran::release).withdrawIfBehindOthers()).isFalse();
+        assertThat(ran.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aRequestThatHasNoThreadIsBehindOthers() {
+    Semaphore gate = new Semaphore(0);
+    try (Workers workers = Workers.of(Work.PARSING, () -> {})) {
+      workers.submit(Token.newBuilder().setId("ann").build(), gate::acquireUninterruptibly);
+      Workers.Waiting second = workers.submit(Token.newBuilder().setId("bob").build(), () -> {});
+      assertThat(second.withdrawIfBehindOthers()).isTrue();
+      gate.release();
+    }
+  }
+
+  @Test
   void aRequestThatWaitsBehindAnotherCallersCanBeWithdrawn() throws InterruptedException {
     Token ann = Token.newBuilder().setId("ann").build();
     Token bob = Token.newBuilder().setId("bob").build();
