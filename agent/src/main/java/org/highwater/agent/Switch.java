@@ -28,6 +28,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.ClockSteps;
+import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.InputQuality;
@@ -227,6 +228,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void send(long frameEpoch, byte[] frame, boolean sealed) {
+    if (sealed) {
+      EpochStep.ofSwitch(EpochStep.SEALED, frameEpoch, id);
+    }
     if (sealed && holdsSeal) {
       heldSeals.put(frameEpoch, frame);
     } else {

@@ -33,6 +33,7 @@ import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
@@ -524,6 +525,7 @@ public final class Ingest implements Connection.Listener {
     EpochTrailer seal = head.seal();
     if (seal != null) {
       long attentiveMs = mesh.isBehindSwitches() || mesh.link().isPaced() ? 0 : mesh.steadyForMs();
+      EpochStep.ofSwitch(EpochStep.SEAL_READ, head.epoch(), session.device);
       slow.onSeal(session.device, head.epoch(), mesh.time().nowMs(), attentiveMs);
     }
     boolean isHeld = false;

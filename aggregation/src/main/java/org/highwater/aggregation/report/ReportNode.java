@@ -40,6 +40,7 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.core.time.TimeMemory;
@@ -555,6 +556,12 @@ public final class ReportNode {
   }
 
   private boolean send(String to, MergeMessage message) {
+    EpochStep.ofMerge(
+        message.getRequest().getRevision() ? EpochStep.REVISION : message.getStepCase().name(),
+        message.getRequest().getEpoch(),
+        message.getMerge(),
+        message.getGroup(),
+        message.getSerializedSize());
     if (to.equals(name)) {
       owner.execute(() -> deliver(message));
       return true;

@@ -1,6 +1,7 @@
 package org.highwater.lab.command;
 
 import org.highwater.lab.flood.FloodCommand;
+import org.highwater.lab.timeline.TimelineCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code lab} command. Start, break and measure test clusters. */
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
       SimCommand.class,
       StudyCommand.class,
       BenchCommand.class,
+      TimelineCommand.class,
       TrainCommand.class,
       CompareCommand.class,
     })

@@ -6,17 +6,17 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Prints a Markdown table row by row, as a long study finds its results. */
-final class MarkdownTable {
+public final class MarkdownTable {
   private final PrintWriter out;
 
-  MarkdownTable(PrintWriter out, String... headings) {
+  public MarkdownTable(PrintWriter out, String... headings) {
     this.out = out;
     out.println();
     row((Object[]) headings);
     out.println("| --- ".repeat(headings.length) + "|");
   }
 
-  void row(Object... cells) {
+  public void row(Object... cells) {
     out.println(
         Arrays.stream(cells)
             .map(MarkdownTable::text)
