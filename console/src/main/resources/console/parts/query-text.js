@@ -5,7 +5,7 @@ const TOKEN = new RegExp(
   [
     /(?<comment>--.*)/,
     /(?<text>'(?:[^'\n]|'')*'?)/,
-    /(?<keyword>\b(?:SELECT|BY|FROM|WHERE|HAVING|WITHIN|DELTA|NAMED|AND|NOT|IN|BETWEEN|HAS|OF|SUM|COUNT|DISTINCT|ELSE|OVER|LIMIT|KEEP|EARLY)\b)/,
+    /(?<keyword>\b(?:SELECT|BY|FROM|WHERE|HAVING|WITHIN|DELTA|NAMED|AND|NOT|IN|BETWEEN|HAS|OF|SUM|COUNT|DISTINCT|ELSE|AT|LEAST|OVER|LIMIT|KEEP|EARLY)\b)/,
     /(?<number>\d[\w.:/%]*(?: [kmgt]?[bp]ps\b)?)/,
     /@[\w.-]*|[a-z_][\w/:]*|\s+|[^]/,
   ].map((part) => part.source).join('|'),

@@ -10,7 +10,7 @@ import { html, useEffect, useState } from '../../view.js';
 const inWordsOfText = (detail) => detail.replace(/\ban epsilon of\b/g, 'WITHIN').replace(/\bepsilon\b/g, 'accuracy');
 
 function amountOf(query, factor = 1) {
-  const { share, absolute } = query.threshold;
+  const { share, absolute: stated, at_least: absolute = stated } = query.threshold;
   if (share) return exactPercent(share * factor);
   return query.measure.distinct ? whole(absolute * factor) : unitsOf(query).amount(absolute * factor);
 }

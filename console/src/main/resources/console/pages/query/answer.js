@@ -63,11 +63,11 @@ export function EnvelopeWarning({ saved, answer }) {
 
 export function AnswerFigures({ answer, query, units }) {
   const contributors = countIds(answer.contributors);
-  const { share, by_label: column } = query.threshold;
+  const { share, by_label: column, at_least: floor } = query.threshold;
   const about = share ? `${exactPercent(share)} of ${units.amount(answer.total ?? 0)}` : `${scaled(answer.threshold)} ${units.name} in ${unitsOf(query).span}`;
   return html`
     <div class="figures">
-      <${Figure} label="Threshold" value=${column ? 'by label' : units.threshold(answer.threshold)}>${column ? `${column}, or else ${units.threshold(answer.threshold)}` : about}<//>
+      <${Figure} label="Threshold" value=${column ? 'by label' : units.threshold(answer.threshold)}>${column ? `${column}, or else ${units.threshold(answer.threshold)}${floor ? `, and at least ${units.threshold(floor)}` : ''}` : about}<//>
       <${Figure} label="Accuracy achieved" tone=${answer.status === 'ok' ? '' : 'bad'}
         value=${answer.status === 'no_data' || isUnbounded(answer.epsilon) ? 'none' : answer.epsilon ? `±${percent(answer.epsilon)}` : 'exact'}>
         ±${exactPercent(query.epsilon)} asked · wrong with a chance under ${answer.delta.toExponential(0)}

@@ -97,8 +97,13 @@ final class Printer {
       case Threshold.Share share -> Amounts.percent(share.value()) + " OF " + share.of();
       case Threshold.Absolute absolute ->
           (absolute.byLabel() == null ? "" : absolute.byLabel() + " ELSE ")
-              + Amounts.threshold(absolute.stated(), query.measure().kind(), query.windowEpochs());
+              + amount(query, absolute.stated())
+              + (absolute.atLeast() == 0 ? "" : " AT LEAST " + amount(query, absolute.atLeast()));
     };
+  }
+
+  private static String amount(Query query, double value) {
+    return Amounts.threshold(value, query.measure().kind(), query.windowEpochs());
   }
 
   private static List<String> conditions(Filter filter) {

@@ -88,6 +88,8 @@ final class SyntaxErrors extends BaseErrorListener {
           case "WITHIN" ->
               "Put LIMIT, KEEP, DELTA, EARLY and NAMED after WITHIN, and WITHIN after the threshold.";
           case "KEEP" -> "Put it after WITHIN, as in WITHIN 10% KEEP 40d.";
+          case "AT" ->
+              "A floor follows a column's ELSE, as in > dst_ip@customers.limit ELSE 10 Gbps AT LEAST 4 Gbps.";
           case "TOP" -> "Write LIMIT, as in SELECT dst_ip BY SUM(bytes) LIMIT 20.";
           case "OVER" -> "Put it after the threshold, as in > 1 Gbps OVER 1m WITHIN 10%.";
           case "*" ->

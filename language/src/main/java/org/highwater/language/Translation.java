@@ -38,6 +38,7 @@ final class Translation {
   private static final String COLUMN_HINT =
       "Write SELECT dst_ip HAVING SUM(bytes) > dst_ip@customers.limit ELSE 10 Gbps.";
 
+  private static final String FLOOR_HINT = "Write a number or a rate, as in AT LEAST 4 Gbps.";
   private static final String EPSILON_HINT = "Write a percentage, as in WITHIN 10%.";
 
   private record Origin(Token token, String suggestion) {}
@@ -85,6 +86,9 @@ final class Translation {
     }
     if (query.otherwise != null) {
       addColumn(query.threshold);
+    }
+    if (query.floor != null) {
+      addFloor(query.floor);
     }
     origins.put("epsilon", new Origin(query.end, EPSILON_HINT));
     if (query.epsilon != null) {
@@ -140,6 +144,28 @@ final class Translation {
     String unit = column.getText().substring(column.start.getText().length());
     json.withObjectProperty("threshold").put("by_label", Vocabulary.fieldText(column.start) + unit);
     origins.put("threshold.by_label", new Origin(column.start, COLUMN_HINT));
+  }
+
+  private void addFloor(AmountContext floor) {
+    if (floor.percent != null) {
+      throw new QueryTextException(
+          "threshold.at_least", floor.start, "a floor cannot be a share", FLOOR_HINT);
+    }
+    addAmount("at_least", floor, FLOOR_HINT);
+  }
+
+  /** Adds a field of the threshold that is a number or a rate. */
+  private void addAmount(String field, AmountContext amount, String suggestion) {
+    String path = "threshold." + field;
+    JsonNode measure = json.get("measure");
+    Measure.Kind kind =
+        measure.isObject()
+            ? Measure.Kind.DISTINCT
+            : Measure.Kind.valueOf(measure.asText().toUpperCase(Locale.ROOT));
+    origins.put(path, new Origin(amount.start, suggestion));
+    int windowEpochs = Math.max(1, json.path("window_seconds").asInt() / (Epochs.LENGTH_MS / 1000));
+    json.withObjectProperty("threshold")
+        .put(field, Amounts.parseThreshold(amount, kind, windowEpochs, path));
   }
 
   private void addFields(ArrayNode list, String path, WordsContext words) {
@@ -207,16 +233,7 @@ final class Translation {
     }
     ObjectNode threshold = json.putObject("threshold");
     if (amount.percent == null) {
-      JsonNode measure = json.get("measure");
-      Measure.Kind kind =
-          measure.isObject()
-              ? Measure.Kind.DISTINCT
-              : Measure.Kind.valueOf(measure.asText().toUpperCase(Locale.ROOT));
-      origins.put("threshold.absolute", new Origin(amount.start, "Write a count like 2000."));
-      int windowEpochs =
-          Math.max(1, json.path("window_seconds").asInt() / (Epochs.LENGTH_MS / 1000));
-      threshold.put(
-          "absolute", Amounts.parseThreshold(amount, kind, windowEpochs, "threshold.absolute"));
+      addAmount("absolute", amount, "Write a count like 2000.");
     } else {
       String suggestion =
           json.get("measure").isObject()

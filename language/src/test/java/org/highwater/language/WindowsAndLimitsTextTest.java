@@ -16,6 +16,8 @@ class WindowsAndLimitsTextTest {
       strings = {
         "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 OVER 1m WITHIN 25%",
         "SELECT dst_ip HAVING SUM(bytes) > dst_ip@eu.Customers.limit ELSE 10 Gbps OVER 35s WITHIN 20% EARLY",
+        "SELECT dst_ip HAVING SUM(bytes) > dst_ip@c.limit ELSE 10 Gbps AT LEAST 4 Gbps OVER 1m WITHIN 20%",
+        "SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > dst_ip@c.limit ELSE 40 AT LEAST 90 WITHIN 25%",
         "SELECT dst_ip HAVING SUM(bytes) > 1G OVER 15s WITHIN 20%",
         "SELECT dst_ip HAVING SUM(bytes) > 0.1% OF total OVER 5m WITHIN 20% DELTA 1e-9 LIMIT 20 NAMED 'top'"
       })
@@ -48,6 +50,10 @@ class WindowsAndLimitsTextTest {
     "dst_ip@c ELSE 1G WITHIN 10%, threshold.by_label",
     "dst_ip@c.limit ELSE 1% WITHIN 10%, threshold.by_label",
     "dst_ip@c.limit WITHIN 10%, threshold.absolute",
+    "dst_ip@c.limit ELSE 1G AT LEAST 0 WITHIN 10%, threshold.at_least",
+    "dst_ip@c.limit ELSE 1G AT LEAST 1% WITHIN 10%, threshold.at_least",
+    "dst_ip@c.limit ELSE 1G AT LEAST 1 kpps WITHIN 10%, threshold.at_least",
+    "1G AT LEAST 1M WITHIN 10%, text",
     "1% WITHIN 10% EARLY, early"
   })
   void aMistakeNamesItsField(String ending, String field) {

@@ -64,7 +64,7 @@ final class CounterOffers {
     OptionalDouble threshold = search.threshold();
     List<String> phrases = new ArrayList<>();
     epsilon.ifPresent(value -> phrases.add(change(query, query.withEpsilon(value))));
-    threshold.ifPresent(value -> phrases.add(change(query, query.withThreshold(value))));
+    threshold.ifPresent(value -> phrases.add(change(query, query.withThresholdRaisedTo(value))));
 
     DeviceExclusion exclusion = new DeviceExclusion(refused, enrolled);
     Optional<Narrowed> narrowed =
@@ -96,7 +96,7 @@ final class CounterOffers {
   /** A sentence for a query whose price a list decides; otherwise nothing. */
   private static String leastOfColumn(Query query) {
     Threshold threshold = query.threshold();
-    return threshold.value() < threshold.stated()
+    return threshold.atLeast() < threshold.value() && threshold.value() < threshold.stated()
         ? " Its price follows the least value in %s, which is %s."
             .formatted(threshold.byLabel(), Rates.format(query, threshold.value()))
         : "";
@@ -117,6 +117,8 @@ final class CounterOffers {
     }
     double value = offered.threshold().stated();
     return switch (offered.threshold()) {
+      case Threshold.Absolute floored when floored.atLeast() > 0 ->
+          "a floor (AT LEAST) of " + Rates.format(offered, floored.atLeast());
       case Threshold.Absolute _ -> "a threshold of " + Rates.format(offered, value);
       case Threshold.Share _ -> "a share of " + percent(value);
     };
@@ -131,7 +133,7 @@ final class CounterOffers {
     return epsilon().stream()
         .mapToObj(query::withEpsilon)
         .findAny()
-        .or(() -> threshold().stream().mapToObj(query::withThreshold).findAny());
+        .or(() -> threshold().stream().mapToObj(query::withThresholdRaisedTo).findAny());
   }
 
   private OptionalDouble epsilon() {
@@ -140,14 +142,14 @@ final class CounterOffers {
   }
 
   private OptionalDouble threshold() {
-    double stated = query.threshold().stated();
+    double lowest = query.threshold().value();
     return least(
         switch (query.threshold()) {
           case Threshold.Absolute _ ->
-              RoundNumbers.between(Math.max(stated, 1), RoundNumbers.LARGEST_ABSOLUTE);
-          case Threshold.Share _ -> RoundNumbers.between(stated, RoundNumbers.LARGEST_SHARE);
+              RoundNumbers.between(Math.max(lowest, 1), RoundNumbers.LARGEST_ABSOLUTE);
+          case Threshold.Share _ -> RoundNumbers.between(lowest, RoundNumbers.LARGEST_SHARE);
         },
-        query::withThreshold);
+        query::withThresholdRaisedTo);
   }
 
   private OptionalDouble least(List<Double> candidates, DoubleFunction<Query> loosened) {

@@ -136,7 +136,7 @@ final class ListAssessment {
                         "No switch could carry all the traffic that its envelope allows."))
         .map(
             why ->
-                "The least value in %s would be %s, which is too low for %s. %s Raise that value, or cancel or loosen the query first."
+                "The least value in %s would be %s, which is too low for %s. %s Raise that value, give the query a higher floor (AT LEAST), or cancel it first."
                     .formatted(
                         query.threshold().byLabel(),
                         Rates.format(query, query.threshold().value()),

@@ -234,6 +234,25 @@ class AdmissionPolicyTest {
         .contains("too low for q-");
   }
 
+  @Test
+  void aRefusalByLabelOffersAFloorThatFitsWhateverTheListSaysLater() {
+    network.carry(1_000_000);
+    network.putList("hosts", withLimit(100));
+    Query asked =
+        query(
+            "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':1e9,'by_label':'dst_ip@hosts.limit'},'epsilon':0.2");
+
+    Verdict.Refused refused = (Verdict.Refused) network.assess(asked);
+    Query offered = asked.withThresholdRaisedTo(refused.offers().threshold().orElseThrow());
+
+    assertThat(refused.detail()).contains("a floor (AT LEAST) of");
+    assertThat(offered.threshold().stated()).isEqualTo(1e9);
+    assertThat(offered.threshold().atLeast()).isBetween(101.0, 1e8);
+    assertThat(network.submit(offered)).isTrue();
+    assertThat(network.policy.assessList("hosts", withLimit(1), network.catalog()).objection())
+        .isEmpty();
+  }
+
   private static PrefixList withLimit(double bytes) {
     return PrefixList.of(
         Map.of(new Prefix(false, 0, 0, 1), "half"),

@@ -210,10 +210,16 @@ public final class AnswerPrinter {
                 ? Rates.format(
                     answer.total() == null ? query : query.withWindowEpochs(answer.coveredEpochs()),
                     answer.threshold())
-                : query.threshold().byLabel(),
+                : columnOf(query),
             query.measure().isDistinct() ? " distinct" : "",
             query.hasWindow() ? " in " + query.windowSeconds() + " s" : "",
             accuracy);
+  }
+
+  private static String columnOf(Query query) {
+    double floor = query.threshold().atLeast();
+    return query.threshold().byLabel()
+        + (floor == 0 ? "" : ", at least " + Rates.format(query, floor));
   }
 
   private static String heading(SavedQuery saved, String finding, Answer answer) {

@@ -1478,10 +1478,11 @@ components:
       items: {type: [integer, array]}
     Threshold:
       type: object
-      description: Either absolute with an optional by_label, or share with an optional of.
+      description: Either absolute with an optional by_label and at_least, or share with an optional of.
       properties:
         absolute: {type: number, description: For the whole window.}
         by_label: {type: string, examples: [dst_ip@customers.limit], description: "A list's column, which gives each key its label's value, or absolute if it has none."}
+        at_least: {type: number, exclusiveMinimum: 0, description: "Only with by_label: no key's own threshold is below this."}
         share: {type: number}
         of: {enum: [total, matched]}
     Forms:

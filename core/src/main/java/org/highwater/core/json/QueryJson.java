@@ -339,7 +339,10 @@ public final class QueryJson {
   }
 
   private static Threshold threshold(JsonNode node, List<KeyPart> key, Measure measure) {
-    Checks.object(node, "threshold", List.of("absolute", "by_label", "share", "of"));
+    Checks.object(node, "threshold", List.of("absolute", "by_label", "at_least", "share", "of"));
+    if (node.hasNonNull("at_least") && !node.hasNonNull("by_label")) {
+      throw new InvalidQueryException("threshold.at_least", "goes only with threshold.by_label");
+    }
     JsonNode of = node.get("of");
     if (node.hasNonNull("absolute") == node.hasNonNull("share")) {
       throw new InvalidQueryException("threshold", "must have either absolute or share");
@@ -348,11 +351,10 @@ public final class QueryJson {
       if (!Checks.isAbsent(of)) {
         throw new InvalidQueryException("threshold.of", "goes only with a share");
       }
-      double value = Checks.number(node.get("absolute"), "threshold.absolute");
-      if (value <= 0) {
-        throw new InvalidQueryException("threshold.absolute", "must be positive");
-      }
-      return new Threshold.Absolute(value, column(node.get("by_label"), key));
+      return new Threshold.Absolute(
+          positive(node, "absolute"),
+          column(node.get("by_label"), key),
+          node.hasNonNull("at_least") ? positive(node, "at_least") : 0);
     }
     if (node.hasNonNull("by_label")) {
       throw new InvalidQueryException("threshold.by_label", "goes only with an absolute threshold");
@@ -369,6 +371,14 @@ public final class QueryJson {
           throw new InvalidQueryException(
               "threshold.of", "must be \"total\" or \"matched\", not " + Checks.quote(of));
     };
+  }
+
+  private static double positive(JsonNode threshold, String field) {
+    double value = Checks.number(threshold.get(field), "threshold." + field);
+    if (value <= 0) {
+      throw new InvalidQueryException("threshold." + field, "must be positive");
+    }
+    return value;
   }
 
   private static @Nullable ListColumn column(JsonNode node, List<KeyPart> key) {
@@ -412,12 +422,13 @@ public final class QueryJson {
     double value = query.threshold().stated();
     switch (query.threshold()) {
       case Threshold.Share share -> threshold.put("share", value).put("of", share.of());
-      case Threshold.Absolute _ when AnswerJson.isWhole(value) ->
-          threshold.put("absolute", (long) value);
-      case Threshold.Absolute _ -> threshold.put("absolute", value);
+      case Threshold.Absolute _ -> putAmount(threshold, "absolute", value);
     }
     if (query.threshold().byLabel() != null) {
       threshold.put("by_label", query.threshold().byLabel().toString());
+    }
+    if (query.threshold().atLeast() > 0) {
+      putAmount(threshold, "at_least", query.threshold().atLeast());
     }
     if (query.hasWindow()) {
       json.put("window_seconds", query.windowSeconds());
@@ -442,6 +453,14 @@ public final class QueryJson {
       json.remove("threshold");
     }
     return request.leavesEpsilon() ? json.without("epsilon") : json;
+  }
+
+  private static void putAmount(ObjectNode json, String field, double value) {
+    if (AnswerJson.isWhole(value)) {
+      json.put(field, (long) value);
+    } else {
+      json.put(field, value);
+    }
   }
 
   private static void add(ArrayNode list, List<KeyPart> parts) {

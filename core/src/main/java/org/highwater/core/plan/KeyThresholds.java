@@ -124,11 +124,13 @@ public final class KeyThresholds {
    * @param key as an answer shows it, with labels as text
    */
   public double of(List<?> key) {
-    return values
-        .apply(key)
-        .filter(value -> value.suits(query.measure().kind()))
-        .map(value -> value.thresholdOf(query))
-        .orElse(query.threshold().stated());
+    double limit =
+        values
+            .apply(key)
+            .filter(value -> value.suits(query.measure().kind()))
+            .map(value -> value.thresholdOf(query))
+            .orElse(query.threshold().stated());
+    return Math.max(limit, query.threshold().atLeast());
   }
 
   /**

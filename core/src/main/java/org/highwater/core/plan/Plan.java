@@ -176,9 +176,11 @@ public record Plan(
             .flatMap(list -> list.leastValues(column.column(), since))
             .filter(value -> value.suits(query.measure().kind()))
             .mapToDouble(value -> value.thresholdOf(query))
-            .min()
-            .orElse(Double.POSITIVE_INFINITY);
-    return query.withThreshold(absolute.loweredTo(least));
+            .reduce(absolute.stated(), Math::min);
+    double own = Math.max(least, absolute.atLeast());
+    // The accuracy of a series is promised by the threshold that its answers state.
+    return query.withThreshold(
+        absolute.countedAt(query.isKept() ? Math.min(own, absolute.stated()) : own));
   }
 
   /**

@@ -112,6 +112,7 @@ public record Query(
         && Objects.equals(threshold.byLabel(), other.threshold.byLabel())
         && (!other.hasLimit() || (hasLimit() && limit <= other.limit))
         && threshold.stated() >= other.threshold.stated()
+        && threshold.atLeast() >= other.threshold.atLeast()
         && epsilon >= other.epsilon
         && delta >= other.delta;
   }
@@ -128,6 +129,11 @@ public record Query(
 
   public Query withThreshold(double value) {
     return withThreshold(threshold.withValue(value));
+  }
+
+  /** The query in which no key's threshold is below this. */
+  public Query withThresholdRaisedTo(double least) {
+    return withThreshold(threshold.raisedTo(least));
   }
 
   public Query withThreshold(Threshold other) {

@@ -22,8 +22,18 @@ public sealed interface Threshold {
   /** The column of a prefix list that gives each key its own threshold, if there is one. */
   @Nullable ListColumn byLabel();
 
+  /** The floor under the thresholds that go by label, and under the stated one; 0 without one. */
+  double atLeast();
+
   /** Returns a threshold of the same kind that states another number. */
   Threshold withValue(double other);
+
+  /** Returns a threshold of the same kind by which no key's own is below this. */
+  default Threshold raisedTo(double least) {
+    return byLabel() == null
+        ? withValue(least)
+        : new Absolute(Math.max(stated(), least), byLabel(), least);
+  }
 
   /** Whether both are absolute, or both are shares of the same sum. */
   default boolean isSameKindAs(Threshold other) {
@@ -31,7 +41,7 @@ public sealed interface Threshold {
   }
 
   static Threshold absolute(double value) {
-    return new Absolute(value, null);
+    return new Absolute(value, null, 0);
   }
 
   static Threshold shareOfTotal(double share) {
@@ -46,22 +56,23 @@ public sealed interface Threshold {
    * A value in the query's measure, for its whole window.
    *
    * <p>With a threshold by label, traffic is counted as finely as the least of the keys' thresholds
-   * needs. That follows from a version of a prefix list, so the plan {@linkplain #loweredTo lowers}
+   * needs. That follows from a version of a prefix list, so the plan {@linkplain #countedAt sets}
    * {@code value} to it for those who count or price the query.
    */
-  record Absolute(double value, @Nullable ListColumn byLabel, double stated) implements Threshold {
-    public Absolute(double value, @Nullable ListColumn byLabel) {
-      this(value, byLabel, value);
+  record Absolute(double value, @Nullable ListColumn byLabel, double stated, double atLeast)
+      implements Threshold {
+    public Absolute(double value, @Nullable ListColumn byLabel, double atLeast) {
+      this(value, byLabel, value, atLeast);
     }
 
     @Override
     public Threshold withValue(double other) {
-      return new Absolute(other, byLabel);
+      return new Absolute(other, byLabel, atLeast);
     }
 
-    /** Returns this threshold for a column whose least value is {@code least}. */
-    public Absolute loweredTo(double least) {
-      return new Absolute(Math.min(stated, least), byLabel, stated);
+    /** Returns this threshold with the counting tuned to {@code least}. */
+    public Absolute countedAt(double least) {
+      return new Absolute(least, byLabel, stated, atLeast);
     }
   }
 
@@ -78,6 +89,11 @@ public sealed interface Threshold {
     @Override
     default @Nullable ListColumn byLabel() {
       return null;
+    }
+
+    @Override
+    default double atLeast() {
+      return 0;
     }
   }
 

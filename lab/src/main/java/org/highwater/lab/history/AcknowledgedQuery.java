@@ -51,6 +51,7 @@ public record AcknowledgedQuery(
       if (!after.filter().equals(before.filter())
           || !after.threshold().isSameKindAs(before.threshold())
           || after.threshold().value() < before.threshold().value()
+          || after.threshold().atLeast() < before.threshold().atLeast()
           || after.epsilon() < before.epsilon()
           || after.delta() < before.delta()) {
         epochs.add(versions.get(i).fromEpoch());

@@ -18,12 +18,14 @@ final class OwnThresholds {
 
   private final Map<String, Double> byLabel = new HashMap<>();
   private final double otherwise;
+  private final double floor;
 
   /** A label has its limit of the last of these epochs in which the list had it. */
   OwnThresholds(Query query, ListColumn column, ListHistory history, long firstEpoch, long epoch) {
     address = column.field();
     labels = new Labels(history.entries(column.list(), epoch));
     otherwise = query.threshold().stated();
+    floor = query.threshold().atLeast();
     labelPosition = query.key().indexOf(KeyPart.label(address, column.list()));
     for (long each = labelPosition < 0 ? epoch : firstEpoch; each <= epoch; each++) {
       Map<String, String> texts = history.column(column.list(), column.column(), each);
@@ -45,12 +47,12 @@ final class OwnThresholds {
   }
 
   double of(List<Object> key, Flow example) {
-    return byLabel.getOrDefault(
-        labelPosition < 0 ? labels.of(address, example) : (String) key.get(labelPosition),
-        otherwise);
+    String label =
+        labelPosition < 0 ? labels.of(address, example) : (String) key.get(labelPosition);
+    return Math.max(floor, byLabel.getOrDefault(label, otherwise));
   }
 
   double least() {
-    return byLabel.values().stream().reduce(otherwise, Math::min);
+    return Math.max(floor, byLabel.values().stream().reduce(otherwise, Math::min));
   }
 }

@@ -233,6 +233,28 @@ class IngressAndLabelsTest {
                     .hasSizeGreaterThan(1));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {17, 18, 19})
+  void aFloorRaisesTheLimitsBelowItAndTheThresholdOfKeysWithout(long seed) {
+    String select = "SELECT dst_ip@customers HAVING packets > dst_ip@customers.limit";
+    List<Answer> answers =
+        check(
+            new RandomCase(seed, 4, 9_000),
+            select + " ELSE 300 AT LEAST 100 WITHIN 20%",
+            select + " ELSE 1 AT LEAST 100 WITHIN 20%");
+
+    assertThat(answers).extracting(Answer::threshold).containsExactly(300.0, 1.0);
+    assertThat(answers)
+        .allMatch(answer -> answer.status() == Answer.Status.OK)
+        .allSatisfy(
+            answer ->
+                assertThat(answer.keys())
+                    .extracting(Answer.ListedKey::threshold)
+                    .contains(100.0)
+                    .allMatch(own -> own >= 100)
+                    .anyMatch(own -> own > 100));
+  }
+
   private static RandomCase routed(RandomCase scene) {
     Random random = new Random(2);
     long[] values = {0, 1, 64_500, 1L << 31, 0xffff_ffffL};

@@ -12,7 +12,8 @@ query
   : SELECT (key=words ranking? | aggregate)
     (FROM source=WORD)?
     (WHERE condition (AND condition)* ranking?)?
-    (HAVING measure ('>' | '>=') threshold=amount (ELSE otherwise=amount)? (OF basis=WORD)?)?
+    (HAVING measure ('>' | '>=') threshold=amount
+      (ELSE otherwise=amount (AT LEAST floor=amount)?)? (OF basis=WORD)?)?
     (OVER duration)?
     (WITHIN epsilon=amount)?
     option*
@@ -67,6 +68,8 @@ WITHIN : 'within' ;
 DELTA : 'delta' ;
 NAMED : 'named' ;
 ELSE : 'else' ;
+AT : 'at' ;
+LEAST : 'least' ;
 OVER : 'over' ;
 LIMIT : 'limit' ;
 KEEP : 'keep' ;

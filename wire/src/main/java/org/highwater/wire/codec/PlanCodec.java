@@ -198,6 +198,7 @@ public final class PlanCodec {
               case Threshold.ShareOfMatched _ -> 2;
             })
         .setThreshold(query.threshold().stated())
+        .setThresholdAtLeast(query.threshold().atLeast())
         .setEpsilon(query.epsilon())
         .setDelta(query.delta())
         .setEarlierEpochs(query.windowEpochs() - 1)
@@ -256,7 +257,9 @@ public final class PlanCodec {
             map(entry.getItemsList(), PlanCodec::decodePart));
     Threshold threshold =
         switch (entry.getBasis()) {
-          case 0 -> new Threshold.Absolute(entry.getThreshold(), decodeByLabel(entry));
+          case 0 ->
+              new Threshold.Absolute(
+                  entry.getThreshold(), decodeByLabel(entry), entry.getThresholdAtLeast());
           case 1 -> Threshold.shareOfTotal(entry.getThreshold());
           case 2 -> Threshold.shareOfMatched(entry.getThreshold());
           default ->

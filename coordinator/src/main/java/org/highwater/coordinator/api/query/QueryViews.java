@@ -168,7 +168,7 @@ public final class QueryViews {
         .threshold()
         .ifPresent(
             value -> {
-              ObjectNode offered = forms(query.withThreshold(value));
+              ObjectNode offered = forms(query.withThresholdRaisedTo(value));
               json.set("threshold", offered.at("/query/threshold"));
               json.set("with_threshold", offered);
             });
