@@ -1,5 +1,7 @@
 # Pricing the epoch's start as it really is
 
+**Outcome.** A capture's start is priced as cold again, since the lower price [broke promise 5](#the-forecast-broke-the-promise). The sections before that one describe the design at `118fae26`.
+
 ## The problem
 
 A share samples most records at an epoch's start, and a capture must keep up with that moment. Admission priced it as if the switch presumed nothing, although a fast switch presumes a twentieth of the last total.
@@ -55,6 +57,29 @@ Sampling by the totals in the queue needs no forecast, but was only reasoned abo
 
 With each batch charged at admission's prices, the switch was at most 8 ms behind in those epochs, which is a fifth of what the capture holds. A steady epoch was under 1 ms behind.
 Six links of `dense` were merged, with 361 queries and the forecast at 250,000 waiting packets. All answers were `ok` in a first, a steady and a risen epoch, and the oracle found none wrong in the last.
+
+## The forecast broke the promise
+
+A burst of 100 ms on an idle network degraded 170 of those 488 queries ([PF-954](bugs/PF-954-a-short-burst-defeats-the-forecast.md)). No guess about the rest of the epoch, or about other switches, can be safe, since a sampling threshold cannot fall again.
+
+| option | why not, or what it gave |
+| --- | --- |
+| forecast only the fleet's traffic so far, and not the epoch's | It fails when one link bursts alone |
+| delete the forecast, and keep the price | The 488 queries fell 1,046 ms behind in a burst of 100 ms, where the buffer holds 39 |
+| keep only the packets with the highest draws, and decide later | A true threshold so low samples nearly all 1.2 million, and the buffer holds 486,000 |
+| wait for the first tuning, with progress that includes the queue | It takes 300 ms, which is 4.5 million packets with the headroom, at 14 bytes each. A digest has 16. Calculated, and not built |
+| **price every capture's start as cold** | The 394 queries fell 1 ms behind |
+
+Those backlogs are of `carrier,seed=90417` in virtual time, at admission's prices. A capture whose buffer lasts until the first tuning is still priced by what it knows then, at any pace. This is what admission takes:
+
+| packets that may wait | any number (replayed) | 486,000, before | 486,000 | 2 million | 3.45 million |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `carrier`, seed 90417 | 492 | 488 | 394 | 408 | 416 |
+| six links of `dense`, seed 90417 | 397 | 357 | 278 | 325 | 340 |
+| `kestrel`, seed 5101 | 500 | 500 | 450 | 500 | 500 |
+
+**Both targets are missed.** On `carrier` 59 of the refused queries are shares without a filter, and each would count every packet until the first tuning.
+On `dense` the cold price is too careful for today's traffic: its 357 queries fell only 1 ms behind. It also allows for growth and for smaller packets, which that run did not have.
 
 ## Envelopes below their thresholds
 

@@ -1,6 +1,6 @@
-# PF-954. A short burst on an idle network degrades a capture's shares inside their envelopes
+# PF-954. A short burst on an idle network degraded a capture's shares inside their envelopes
 
-**Open.** If 100,000 packets wait in a capture's queue after the whole network was idle, and the traffic stops within about a second, shares can be `degraded` inside their envelopes. Promise 5 has no such exception.
+If 100,000 packets waited in a capture's queue after the whole network was idle, and the traffic stopped within about a second, shares could be `degraded` inside their envelopes. Promise 5 has no such exception.
 
 ## How it showed
 
@@ -9,12 +9,12 @@ Of 488 queries, 170 were degraded by the switch's own verdict, and none was beyo
 
 ## Cause
 
-`NetworkVolumeEstimate.forecastSamplingThreshold` takes the present pace to last for a twentieth of the epoch, at every switch. A sampling threshold cannot fall again. The summaries declare it, so the bounds allow for it.
+`NetworkVolumeEstimate.forecastSamplingThreshold` took the present pace to last for a twentieth of the epoch, at every switch. A sampling threshold cannot fall again. The summaries declare it, so the bounds allow for it.
 
-## What is left
+## Fix
 
-Without the forecast the same burst would overflow the queue, and the drops would widen every answer's bound. Keeping the promise needs a price for a cold start, which admitted 390 queries in place of 488.
+The forecast is deleted, and a capture's start is [priced as cold](../pricing-the-start.md#the-forecast-broke-the-promise). Captured, `carrier` is admitted 394 queries in place of 488.
 
 ## Test
 
-`PresumptionTest.aShortBurstOnAnIdleNetworkIsSampledFinelyEnough` is marked as expected to fail.
+`GatedAnswersTest.aShortBurstOnAnIdleNetworkIsSampledFinelyEnough` fails with the forecast. `LinkPlansTest.aGatedCaptureWithNothingToPresumeFromKeepsUpUntilItsFirstTuning` fails with the old price.

@@ -28,9 +28,6 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
   /** The part of an epoch before the first tuning comes. */
   private static final double UNTUNED_PART = 0.06;
 
-  /** A capture that holds fewer records could overflow before its first presumption takes hold. */
-  private static final double MIN_QUEUE_RECORDS = 4 * Presumption.WAITING_RECORDS;
-
   /**
    * What a switch goes by when it counts an epoch's first record.
    *
@@ -76,8 +73,8 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
 
   /**
    * A switch presumes a part of each share's total as soon as it has seen that it is fast. So a
-   * flood that is just too slow for that can take longer than the largest. A capture without a
-   * queue could overflow before it had seen, and is priced as presuming nothing.
+   * flood that is just too slow for that can take longer than the largest. A capture must lose no
+   * packet after an idle epoch either, which leaves nothing to presume from.
    *
    * @param figure of the updates, and of the part of an epoch that the switch may be behind
    */
@@ -90,17 +87,9 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
       return 0;
     }
     double backlog = snapshot.backlogRecords[at];
-    if (Double.isFinite(backlog)
-        && (snapshot.mostHelpers[at] == 0 || backlog < MIN_QUEUE_RECORDS)) {
-      return figure.applyAsDouble(
-          spread(allocator, matching, allowed, records, Start.COLD), backlog / records);
-    }
-    double fast =
-        figure.applyAsDouble(
-            spread(allocator, matching, allowed, records, Start.PRESUMING),
-            (backlog - Presumption.WAITING_RECORDS) / records);
-    double packets = Math.min(records, Presumption.FAST_PACKETS);
-    double slow =
+    double packets =
+        Double.isFinite(backlog) ? records : Math.min(records, Presumption.FAST_PACKETS);
+    double cold =
         figure.applyAsDouble(
             spread(allocator, matching, allowed, packets, Start.COLD), backlog / packets);
     // A switch that falls behind is still tuned by the clock, so it then knows more than it
@@ -109,9 +98,12 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
     if (beyondTuning > 0) {
       double ahead = Math.min(Start.PRESUMING.ofOthers, beyondTuning / 2);
       TableUpdates behind = spread(allocator, matching, allowed, packets, new Start(0, ahead, 0));
-      slow = Math.min(slow, figure.applyAsDouble(behind, beyondTuning - ahead));
+      cold = Math.min(cold, figure.applyAsDouble(behind, beyondTuning - ahead));
     }
-    return Math.max(fast, slow);
+    return Math.max(
+        cold,
+        figure.applyAsDouble(
+            spread(allocator, matching, allowed, records, Start.PRESUMING), backlog / records));
   }
 
   /**

@@ -19,8 +19,8 @@ public final class Presumption {
   public static final long SHOWN_BY_RECORDS = 1_000_000;
 
   /**
-   * A capture waits for no more proof once so many records are in its queue, since it would drop
-   * packets and lose the epoch. If it has nothing to presume from, it then goes by a forecast.
+   * A capture waits for no more proof once so many records are in its queue, since it could soon
+   * drop packets.
    */
   public static final long WAITING_RECORDS = 100_000;
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.PreparedBatch;
@@ -47,9 +48,13 @@ class GatedAnswersTest {
           "SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > 100000 WITHIN 50%");
 
   private final Map<Meter, Feeder> feeders = new HashMap<>();
+  private int waitingBatches = 400;
   private long passed;
 
-  /** Takes rows through a gate and its queue, which hold up to two parcels. */
+  /** How far into the epoch the meters are told that they are, if they are told at all. */
+  private int elapsedMs;
+
+  /** Takes rows through a gate and its queue. */
   private final class Feeder {
     private final Meter meter;
     private final PacketQueue queue = new PacketQueue(1 << 22);
@@ -71,7 +76,7 @@ class GatedAnswersTest {
       Pipeline.inBatches(
           rows,
           batch -> {
-            if (!gate.hasRoom() || ++batches % 400 == 0 || batches < 40) {
+            if (!gate.hasRoom() || ++batches % waitingBatches == 0 || batches < 40) {
               count();
             }
             assertThat(gate.hasRoom()).isTrue();
@@ -85,6 +90,9 @@ class GatedAnswersTest {
       for (queue.read(out, prepared.gated); out.size > 0; queue.read(out, prepared.gated)) {
         meter.prepare(out, helper, prepared);
         meter.measure(out, 0, out.size, prepared);
+        if (elapsedMs > 0) {
+          meter.spend(0, elapsedMs);
+        }
         passed += out.size;
       }
     }
@@ -119,6 +127,27 @@ class GatedAnswersTest {
       DifferentialTest.check(queries.get(i), new NaiveCount(queries.get(i), all), answers.get(i));
     }
     assertThat(passed).isLessThan(all.size() / 2);
+  }
+
+  /** Over 100,000 packets wait, and then no more come, at a switch whose fleet is idle. */
+  @Test
+  void aShortBurstOnAnIdleNetworkIsSampledFinelyEnough() throws UnknownHostException {
+    Random random = new Random(3);
+    List<Row> burst = Stream.generate(() -> usual(random)).limit(240_000).toList();
+    Query query = QueryText.parse(QUERIES.get(1));
+    Plan plan = Pipeline.planOf(List.of(query), unused -> new Envelope(5e12, 1e11), 1, 3);
+    waitingBatches = 800;
+    elapsedMs = 20;
+    BiConsumer<Meter, List<Row>> allAtOnce =
+        (meter, due) -> feed(meter, feeders.isEmpty() ? burst : List.of());
+
+    Answer answer =
+        Pipeline.run(plan, null, List.of(burst), 0, new SplittableRandom(3), 3, allAtOnce)
+            .answers()
+            .getFirst();
+
+    assertThat(answer.status()).isEqualTo(Answer.Status.OK);
+    DifferentialTest.check(query, new NaiveCount(query, burst), answer);
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.highwater.lab.micro;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -36,13 +38,32 @@ class LinkPlansTest {
 
   private static final int RING_RECORDS = 324_000;
 
+  /** The same with a gate's queue. */
+  private static final int GATED_MS = 40;
+
+  private static final int GATED_RECORDS = 486_000;
+
+  private static final int UNTUNED_MS = 300;
+
   private static Plan admitted;
   private static Plan ofCaptures;
+  private static Plan ofGatedCaptures;
 
   @BeforeAll
   static void admitTheMix(@TempDir Path cache) throws IOException {
     admitted = new LinkPlans(FULL_LINKS, cache).admitted();
     ofCaptures = new LinkPlans(FULL_LINKS, cache, RING_RECORDS).admitted();
+
+    // The larger the fleet is, the more a switch gains by presuming. This one repeats the two
+    // links.
+    Workload many = Workload.parse("dense,seed=77,switches=140");
+    byte[] ofTwo = Files.readAllBytes(cache.resolve(FULL_LINKS + ".stats"));
+    try (OutputStream out = Files.newOutputStream(cache.resolve(many + ".stats"))) {
+      for (int pair = 0; pair < many.switches() / 2; pair++) {
+        out.write(ofTwo);
+      }
+    }
+    ofGatedCaptures = new LinkPlans(many, cache, GATED_RECORDS).admitted();
   }
 
   @Test
@@ -56,20 +77,32 @@ class LinkPlansTest {
   /** The processor is virtual, so the test does not depend on real time. */
   @Test
   void whatWasAdmittedIsCountedBeforeTheRingsOverflow() {
-    assertThat(ofCaptures.queries()).hasSizeGreaterThan(100);
+    assertCountedWithin(RINGS_MS, ofCaptures, 2, Epochs.LENGTH_MS);
+  }
+
+  @Test
+  void aGatedCaptureWithNothingToPresumeFromKeepsUpUntilItsFirstTuning() {
+    assertCountedWithin(GATED_MS, ofGatedCaptures, 1, UNTUNED_MS);
+  }
+
+  private static void assertCountedWithin(int bufferMs, Plan plan, int epochs, int untilMs) {
+    assertThat(plan.queries()).hasSizeGreaterThan(100);
     SplittableRandom random = new SplittableRandom(1);
     Meter meter = new Meter((epoch, frame, last) -> {}, random.split(), false);
     BatchSampler sampler = new BatchSampler(random.split());
     PreparedBatch prepared = new PreparedBatch();
     RecordBatch batch = new RecordBatch();
-    for (long epoch = 0; epoch < 2; epoch++) {
-      meter.open(epoch, ofCaptures, new PlanCompiler().compile(ofCaptures, epoch));
+    for (long epoch = 0; epoch < epochs; epoch++) {
+      meter.open(epoch, plan, new PlanCompiler().compile(plan, epoch));
       double busyUntilMs = 0;
       double backlogMs = 0;
       int observedMs = 0;
       try (RecordSource source = FULL_LINKS.source(0, epoch, epoch)) {
         for (source.read(batch); batch.size > 0; source.read(batch)) {
           int elapsedMs = (int) (batch.timeMs[batch.size - 1] - Epochs.startMs(epoch));
+          if (elapsedMs >= untilMs) {
+            break;
+          }
           meter.prepare(batch, sampler, prepared);
           long nanos = pricedNanos(batch.size, prepared.selection);
           meter.measure(batch, 0, batch.size, prepared);
@@ -84,7 +117,7 @@ class LinkPlansTest {
       }
       meter.seal(InputQuality.EXACT);
       assertThat(meter.stats().getThrottled()).isZero();
-      assertThat(backlogMs).as("the longest backlog of epoch %d", epoch).isLessThan(RINGS_MS);
+      assertThat(backlogMs).as("the longest backlog of epoch %d", epoch).isLessThan(bufferMs);
     }
   }
 

@@ -19,7 +19,6 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A switch presumes no more of an epoch's traffic than promise 5 allows. */
 class PresumptionTest {
@@ -117,37 +116,6 @@ class PresumptionTest {
     open(4);
     assertThat(network.noteArrivals(arrived(90_000), 9)).isFalse();
     assertThat(network.noteArrivals(arrived(110_000), 11)).isTrue();
-  }
-
-  /** The query's envelope says that the network has 50 times the traffic of its busiest switch. */
-  @Test
-  void aCaptureWithNothingToPresumeFromForecastsATwentiethWhenItsQueueFills() {
-    open(1);
-    TrafficTotals waiting = arrived(120_000);
-
-    assertThat(network.needsForecast(arrived(90_000), 7)).isFalse();
-    assertThat(network.needsForecast(waiting, 9)).isTrue();
-    double forecast = network.forecastSamplingThreshold(0, waiting, 9);
-
-    assertThat(forecast).isCloseTo(run(2, 60_000_000) / 20, withinPercentage(0.1));
-    open(3);
-    assertThat(network.needsForecast(waiting, 9)).as("after a full epoch").isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "PF-954: the forecast takes a burst to last for a twentieth of the epoch",
-      withExceptions = AssertionError.class)
-  void aShortBurstOnAnIdleNetworkIsSampledFinelyEnough() {
-    open(1);
-    TrafficTotals burst = arrived(1_200_000);
-    double taken =
-        network.needsForecast(burst, 99) ? network.forecastSamplingThreshold(0, burst, 99) : 0;
-
-    totals.addWords(burst.words(), 1);
-    network.hear(Tuning.newBuilder().setPacketsAtLeast(50 * burst.packets).build());
-
-    assertThat(network.isTooCoarse(0, (long) taken)).isFalse();
   }
 
   @Test
