@@ -1,5 +1,6 @@
 package org.highwater.cli.exit;
 
+import org.highwater.coordinator.sheet.BadFileException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class ErrorLine
       failure.printStackTrace(err);
     }
     err.flush();
-    if (failure instanceof ConfigException) {
+    if (failure instanceof ConfigException || failure instanceof BadFileException) {
       return ExitCode.USAGE;
     }
     return failure instanceof CommandException known ? known.exitCode() : ExitCode.SOFTWARE;

@@ -16,8 +16,9 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.highwater.agent.config.RemovedKeys;
 import org.highwater.agent.config.SwitchConfig;
-import org.highwater.cli.exit.CommandException;
-import org.highwater.cli.names.Spreadsheet;
+import org.highwater.cli.input.TextFiles;
+import org.highwater.coordinator.sheet.BadFileException;
+import org.highwater.coordinator.sheet.Spreadsheet;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.DeviceNames;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class FleetFile {
   private final SortedMap<Integer, Router> routers = new TreeMap<>();
 
   FleetFile(Path file) throws IOException {
-    sheet = Spreadsheet.read(file, ID.asMatchPredicate());
+    sheet = Spreadsheet.read(TextFiles.open(file), Integer.MAX_VALUE, ID.asMatchPredicate());
     List<Spreadsheet.Row> rows =
         sheet.rows().stream().dropWhile(row -> !headings(row).contains("id")).toList();
     if (rows.size() < 2) {
@@ -108,7 +109,7 @@ final class FleetFile {
     return columns.stream().filter(column -> !isKnown(column) && !column.isEmpty()).toList();
   }
 
-  CommandException wrong(Router router, String problem) {
+  BadFileException wrong(Router router, String problem) {
     return sheet.wrong(router.row(), problem);
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.cli.names;
 
+import org.highwater.coordinator.sheet.ListSheet;
+import org.highwater.cli.input.TextFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -89,11 +91,9 @@ public final class ListsCommand extends RemoteCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      NamesCsv csv =
-          new NamesCsv(
-              file, "an address or prefix", text -> Prefixes.parse(text).map(Prefix::toString));
-      JsonNode reply =
-          client.putList(name, csv.names(PrefixList.MAX_PREFIXES), csv.limits(output::note));
+      ListSheet sheet = ListSheet.read(TextFiles.open(file), Integer.MAX_VALUE);
+      sheet.notes().forEach(output::note);
+      JsonNode reply = client.putList(name, sheet.entries(), sheet.columns());
       output.done(
           "Saved version %d of %s: %s with %s%s, in force from %s."
               .formatted(

@@ -1,5 +1,7 @@
 package org.highwater.cli.names;
 
+import org.highwater.coordinator.sheet.NamesCsv;
+import org.highwater.cli.input.TextFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -47,8 +49,7 @@ public final class NameDevicesCommand extends RemoteCommand {
         file == null
             ? names
             : new NamesCsv(
-                    file,
-                    "a switch's id",
+TextFiles.open(file), Integer.MAX_VALUE, "a switch's id",
                     text -> Optional.of(text).filter(id -> id.matches("[0-9]+")))
                 .names(DeviceSet.ID_LIMIT);
     ObjectNode body = object();

@@ -1,5 +1,11 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.apply.Manifest;
+import org.highwater.cli.apply.Report;
+import org.highwater.cli.apply.ListChanges;
+import org.highwater.cli.apply.RuleChanges;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -26,14 +32,23 @@ import org.highwater.language.QueryText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The {@code apply} command. Make your standing queries match files kept in version control. */
+/** The {@code apply} command. Make what you have saved match files kept in version control. */
 @Command(
     name = "apply",
     description = {
-      "Make your standing queries match files kept in version control.",
+      "Make your queries, alert rules, destinations and lists match files kept in version control.",
       "Queries are matched by name. A changed one is edited, and keeps its id, history and alerts."
           + " One with another key, measure, window, KEEP or EARLY is added before the old one is cancelled."
-          + " No epoch goes unanswered, and a refusal changes nothing."
+          + " No epoch goes unanswered, and what is refused stays as it was."
+    },
+    footerHeading = "%nA .yaml file:%n",
+    footer = {
+      "  lists:",
+      "    customers: customers.csv",
+      "  destinations:",
+      "    noc: {kind: webhook, url: {env: NOC_URL}, bearer_token: {file: noc.token}}",
+      "  rules:",
+      "    - {query: floods, to: noc, on: [keys], for: 10s, hold_down: 5m}"
     })
 final class ApplyCommand extends RemoteCommand {
   @Option(
@@ -41,10 +56,14 @@ final class ApplyCommand extends RemoteCommand {
       required = true,
       arity = "1..*",
       paramLabel = "FILE",
-      description = "Named queries, as text separated by semicolons or as JSON.")
+      description =
+          "Named queries, as text separated by semicolons or as JSON; or lists, destinations and rules, in a .yaml file.")
   List<Path> files;
 
-  @Option(names = "--prune", description = "Also cancel your named queries that are in no file.")
+  @Option(
+      names = "--prune",
+      description =
+          "Also remove your named queries, rules and lists that are in no file, if the files have that kind. Destinations stay.")
   boolean prune;
 
   @Option(
@@ -52,68 +71,57 @@ final class ApplyCommand extends RemoteCommand {
       description = "Only say what would be done or refused; exit with 7 if there is any.")
   boolean dryRun;
 
+  /** Each thing is saved before what uses it, and removed after. */
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
-    Map<String, QueryRequest> wanted = read(DeviceNames.of(client::deviceNames));
+    List<Path> queryFiles = files.stream().filter(file -> !Manifest.isOne(file)).toList();
+    Manifest manifest =
+        Manifest.read(files.stream().filter(Manifest::isOne).toList(), environment());
+    Map<String, QueryRequest> wanted = read(queryFiles, DeviceNames.of(client::deviceNames));
     JsonNode caller = client.call(Request.get("/v1/me"));
     String owner = caller.path("owner").asText();
-    DryRun forecast = new DryRun(client, caller);
     Map<String, List<JsonNode>> standing = standingByName(client, owner);
-    Set<String> names = new LinkedHashSet<>(wanted.keySet());
+    Set<String> pruned = new TreeSet<>(prune && !queryFiles.isEmpty() ? standing.keySet() : Set.of());
+    pruned.removeAll(wanted.keySet());
+    Report report = new Report(output, dryRun);
+    ListChanges lists = new ListChanges(client, owner, manifest, report);
+    RuleChanges rules = new RuleChanges(client, owner, manifest, report);
+    rules.findQueries(wanted, pruned, name -> QueryNames.idOf(client, name));
+
+    lists.save();
+    rules.saveDestinations();
+    DryRun forecast = new DryRun(client, caller);
+    Consumer<String> changeQuery =
+        name -> {
+          Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
+          Report.Row row = report.add("query", name, change.action(), change.keptId());
+          Runnable steps =
+              () -> {
+                row.detail(change.consequence(client, owner));
+                if (!dryRun) {
+                  row.id(change.carryOut(client, owner));
+                } else if (!lists.rehearse(change.wanted(), () -> forecast.rehearse(change))) {
+                  row.detail("it can be priced only once its list is saved");
+                }
+              };
+          if (change.wanted() == null) {
+            row.prune(steps);
+          } else if (!change.isNeeded() || row.attempt(steps)) {
+            rules.queryStands(name, row.id() == null ? change.staleId() : row.id());
+          }
+        };
+    wanted.keySet().forEach(changeQuery);
+    rules.save(prune);
+    pruned.forEach(changeQuery);
     if (prune) {
-      names.addAll(standing.keySet());
+      standing.keySet().removeIf(name -> !wanted.containsKey(name) && !pruned.contains(name));
+      lists.prune(wanted.values(), standing.values().stream().flatMap(List::stream).map(query -> query.path("id").asText()).toList());
     }
-    ObjectNode report = object();
-    ArrayNode changes = report.putArray("changes");
-    int exitCode = 0;
-    boolean differs = false;
-    for (String name : names) {
-      Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
-      ObjectNode row =
-          changes
-              .addObject()
-              .put("name", name)
-              .put("action", change.action())
-              .put("id", change.keptId());
-      if (change.wanted() == null && exitCode != 0) {
-        // The query that was refused may be this one under a new name.
-        row.put("action", "keep").put("detail", "nothing is pruned after a refusal");
-      } else if (change.isNeeded()) {
-        differs = true;
-        try {
-          String consequence = change.consequence(client, owner);
-          if (dryRun) {
-            forecast.rehearse(change);
-          } else {
-            output.note(
-                "[%d/%d] %s %s".formatted(changes.size(), names.size(), change.action(), name));
-            row.put("id", change.carryOut(client, owner));
-          }
-          if (consequence != null) {
-            row.put("detail", consequence);
-          }
-        } catch (ProblemException e) {
-          row.put("action", "refused").put("detail", e.getMessage());
-          exitCode = ExitCodes.of(e);
-        } catch (CommandException e) {
-          row.put("action", "refused").put("detail", e.getMessage());
-          exitCode = e.exitCode();
-        }
-      }
-    }
-    output.table(
-        report,
-        changes,
-        List.of(
-            Column.text("NAME", "name"),
-            Column.text("ACTION", "action"),
-            Column.text("ID", "id"),
-            Column.text("DETAIL", "detail")));
-    return dryRun && differs ? ExitCodes.ATTENTION : exitCode;
+    return report.print(queryFiles.size() < files.size());
   }
 
   /** All files are read and checked before anything changes. */
-  private Map<String, QueryRequest> read(DeviceNames names) throws IOException {
+  private static Map<String, QueryRequest> read(List<Path> files, DeviceNames names) throws IOException {
     Map<String, QueryRequest> wanted = new LinkedHashMap<>();
     for (Path file : files) {
       for (QueryRequest query : QuerySources.read(file, names)) {

@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.apply.Handover;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * @param stale the other standing queries with that name
  */
 record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonNode> stale) {
-  /** The guarantees allow clocks to differ by this much. */
-  private static final long CLOCK_MARGIN_MS = 250;
-
   static Change of(@Nullable QueryRequest wanted, List<JsonNode> standing) {
     JsonNode kept =
         find(standing, query -> isAsWanted(query, wanted))
@@ -56,6 +54,11 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
 
   @Nullable String keptId() {
     return kept == null ? null : kept.path("id").asText();
+  }
+
+  /** That of a query which is to go; null if there is none. */
+  @Nullable String staleId() {
+    return stale.isEmpty() ? null : staleIds().getFirst();
   }
 
   boolean isEdit() {
@@ -134,32 +137,13 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
 
   /** Returns once the old queries can be cancelled with no epoch unanswered or unwatched. */
   private void moveRules(HighwaterClient client, String owner, String id, long fromEpoch) {
-    long fullEpoch = fromEpoch + requireNonNull(wanted).draft().windowEpochs() - 1;
-    long watchedEpoch = fromEpoch - 1;
-    long raisedEpoch = watchedEpoch;
+    Handover handover = new Handover(client, requireNonNull(wanted).draft(), fromEpoch);
     for (JsonNode rule : rulesToMove(client, owner)) {
       ObjectNode copy = rule.deepCopy();
       copy.retain("destination", "on_keys", "on_degraded", "for_epochs", "hold_down_epochs");
-      copy.put("query", id).set("succeeds", rule.path("id"));
-      long nextEpoch =
-          client.call(Request.post("/v1/alerts/rules", copy)).path("next_epoch").asLong();
-      long forEpochs = rule.path("for_epochs").asLong();
-      watchedEpoch = Math.max(watchedEpoch, Math.max(fromEpoch, nextEpoch) + forEpochs);
-      raisedEpoch = Math.max(raisedEpoch, Math.max(fullEpoch, nextEpoch) + forEpochs);
+      handover.add(copy.put("query", id).set("succeeds", rule.path("id")));
     }
-    // The old rules' alerts are resolved only after the new rules can have raised them. A key may
-    // not reach its threshold until the new window is full, and a share awaits every switch once.
-    long provedEpoch =
-        switch (wanted.draft().threshold()) {
-          case Threshold.Absolute _ -> raisedEpoch;
-          case Threshold.Share _ -> raisedEpoch + Epochs.MAX_REVISABLE_EPOCHS + 1;
-        };
-    long epoch = watchedEpoch;
-    do {
-      awaitEpoch(client, epoch);
-    } while (++epoch <= provedEpoch
-        && firingOn(client, staleIds())
-            > (epoch <= raisedEpoch ? 0 : firingOn(client, List.of(id))));
+    handover.await(() -> firingOn(client, staleIds()), () -> firingOn(client, List.of(id)));
     // Another owner may have added a rule meanwhile.
     rulesToMove(client, owner);
   }
@@ -225,16 +209,5 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
 
   private List<String> staleIds() {
     return stale.stream().map(query -> query.path("id").asText()).toList();
-  }
-
-  /** A cancelled query still answers the open epoch, so this one becomes its last. */
-  private static void awaitEpoch(HighwaterClient client, long epoch) {
-    long nowMs = client.call(Request.get("/v1/status")).path("time_ms").asLong();
-    try {
-      TimeUnit.MILLISECONDS.sleep(Epochs.startMs(epoch) + CLOCK_MARGIN_MS - nowMs);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new CommandException("interrupted");
-    }
   }
 }

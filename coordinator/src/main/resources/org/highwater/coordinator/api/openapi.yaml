@@ -548,6 +548,26 @@ paths:
                 properties:
                   destinations: {type: array, items: {$ref: "#/components/schemas/AlertDestination"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/destinations/{name}/explain:
+    post:
+      operationId: explainAlertDestination
+      summary: Which settings a PUT with this body would change, without saving it
+      x-role: administrator
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200":
+          description: The differences.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, action, changes]
+                properties:
+                  name: {type: string}
+                  action: {enum: [add, replace, keep]}
+                  changes: {type: array, items: {enum: [kind, url, basic_user, credential, ca_certificates]}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/destinations/{name}:
     put:
       operationId: putAlertDestination
@@ -654,6 +674,8 @@ paths:
                 entries: {type: object, maxProperties: 100000, additionalProperties: {type: string}}
                 columns: {$ref: "#/components/schemas/Columns"}
             example: {entries: {203.0.112.0/22: acme, "2001:db8::/32": acme}, columns: {limit: {acme: 2 Gbps}}}
+          text/csv:
+            schema: {type: string, description: "A file as `highwater lists import` takes it, of up to 1,100,000 cells."}
       responses:
         "200": {$ref: "#/components/responses/PrefixList"}
         "201": {$ref: "#/components/responses/PrefixList"}
@@ -668,6 +690,36 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists/{name}/explain:
+    post:
+      operationId: explainPrefixList
+      summary: What a PUT with this body would change, without saving it
+      description: A list that differs is refused as the PUT would be if it is another's, is too large, or would break a query.
+      x-role: operator
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}, text/csv: {schema: {type: string}}}}
+      responses:
+        "200":
+          description: The differences.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, action, prefixes, labels, added, removed, relabelled, changed_values, examples]
+                properties:
+                  name: {type: string}
+                  action: {enum: [add, replace, keep]}
+                  prefixes: {type: integer}
+                  labels: {type: integer}
+                  column_names: {type: array, items: {type: string}}
+                  added: {type: integer}
+                  removed: {type: integer}
+                  relabelled: {type: integer}
+                  changed_values: {type: integer, description: In its columns.}
+                  examples: {type: array, description: Up to five prefixes of each kind., items: {type: object, properties: {prefix: {type: string}, was: {type: [string, "null"]}, label: {type: [string, "null"]}}}}
+                  unknown_labels: {type: array, items: {type: string}}
+                  notes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/devices:
     patch:
@@ -1678,6 +1730,7 @@ components:
         column_names: {type: array, items: {type: string}}
         columns: {$ref: "#/components/schemas/Columns"}
         unknown_labels: {type: array, items: {type: string}, description: "Only in the reply to a PUT: up to 20 labels whose values were left out, since no entry has them."}
+        notes: {type: array, items: {type: string}, description: "Only in the reply to a PUT of CSV: why columns were left out."}
     Columns:
       type: object
       description: By column and label, a threshold. It is a number for a query's whole window, or a rate such as 2 Gbps.

@@ -1,5 +1,9 @@
 package org.highwater.coordinator.api.endpoint;
 
+import java.util.Optional;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
@@ -22,6 +26,14 @@ final class AlertDestinations {
   /** Chosen, not measured: room for any usual URL or credential. */
   private static final int MAX_SETTING_CHARS = 4096;
 
+  private static final List<Map.Entry<String, Function<AlertDestination, Object>>> SETTINGS =
+      List.of(
+          Map.entry("kind", AlertDestination::getKind),
+          Map.entry("url", AlertDestination::getUrl),
+          Map.entry("basic_user", AlertDestination::getBasicUser),
+          Map.entry("credential", AlertDestination::getCredential),
+          Map.entry("ca_certificates", AlertDestination::getCaCertificates));
+
   private final Backend backend;
 
   AlertDestinations(Backend backend) {
@@ -37,6 +49,27 @@ final class AlertDestinations {
   }
 
   Reply put(Call call) {
+    AlertDestination destination = asked(call);
+    backend.change(call, Command.newBuilder().setPutDestination(destination));
+    return Reply.json(view(destination, call));
+  }
+
+  /** Names the settings that a {@code PUT} would change, so that no secret has to be shown. */
+  Reply explain(Call call) {
+    AlertDestination next = asked(call);
+    Optional<AlertDestination> saved = backend.state().alerts().destination(next.getName());
+    ObjectNode json = Json.object().put("name", next.getName());
+    ArrayNode changes = json.putArray("changes");
+    for (var setting : SETTINGS) {
+      if (saved.map(setting.getValue()).filter(was -> !was.equals(setting.getValue().apply(next))).isPresent()) {
+        changes.add(setting.getKey());
+      }
+    }
+    return Reply.json(
+        json.put("action", saved.isEmpty() ? "add" : changes.isEmpty() ? "keep" : "replace"));
+  }
+
+  private AlertDestination asked(Call call) {
     RequestBody body =
         RequestBody.of(
             call,
@@ -99,8 +132,7 @@ final class AlertDestinations {
           "must be https:// beyond loopback, or its path and any token or password would cross the network in the clear. If a mesh or tunnel encrypts it, set allow_plain_http");
     }
     new RouteRules(backend.state()).checkDestination(destination.build());
-    backend.change(call, Command.newBuilder().setPutDestination(destination));
-    return Reply.json(view(destination.build(), call));
+    return destination.build();
   }
 
   /** RFC 7617 allows no colon in the user's name, and no control character in either part. */

@@ -34,6 +34,7 @@ public final class Endpoints {
   public static final String RESTORE_HISTORY = "/v1/restore/history";
   public static final String BATCH = "/v1/queries/batch";
   public static final String LIST = "/v1/lists/{name}";
+  public static final String EXPLAIN_LIST = LIST + "/explain";
 
   private Endpoints() {}
 
@@ -82,6 +83,7 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/lists", VIEWER, lists::list),
         new Endpoint(GET, LIST, VIEWER, lists::show),
         new Endpoint(PUT, LIST, OPERATOR, lists::put),
+        new Endpoint(POST, EXPLAIN_LIST, OPERATOR, lists::explain),
         new Endpoint(DELETE, LIST, OPERATOR, lists::remove),
         new Endpoint(GET, "/v1/answers/metrics", VIEWER, metrics::scrape),
         new Endpoint(GET, "/v1/alerts", VIEWER, alerts::firing),
@@ -90,6 +92,7 @@ public final class Endpoints {
         new Endpoint(DELETE, "/v1/alerts/rules/{id}", OPERATOR, alerts::removeRule),
         new Endpoint(GET, "/v1/alerts/destinations", VIEWER, destinations::list),
         new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::put),
+        new Endpoint(POST, "/v1/alerts/destinations/{name}/explain", ADMINISTRATOR, destinations::explain),
         new Endpoint(DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::remove),
         new Endpoint(GET, "/v1/incidents", VIEWER, incidents::list),
         new Endpoint(GET, "/v1/incidents/{id}", VIEWER, incidents::show),

@@ -1,5 +1,10 @@
 package org.highwater.coordinator.api.endpoint;
 
+import org.highwater.coordinator.sheet.BadFileException;
+import org.highwater.coordinator.sheet.ListSheet;
+import org.highwater.coordinator.sheet.TextFile;
+import org.highwater.coordinator.api.call.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -24,18 +29,41 @@ import org.highwater.core.query.Prefix;
 import org.highwater.language.QueryText;
 
 /**
- * A prefix list's entries and columns in JSON.
+ * A prefix list's entries and columns, in JSON or as a spreadsheet saves them.
  *
  * @param unknownLabels the first few that have a value in some column, but no prefix. Those values
  *     are left out
+ * @param notes a sentence for each column of a spreadsheet that is left out
  */
-record ListBody(PrefixList content, List<String> unknownLabels) {
+record ListBody(PrefixList content, List<String> unknownLabels, List<String> notes) {
   private static final int UNKNOWN_LABELS_SHOWN = 20;
 
   /** In all columns together. It bounds the memory of reading a request to some 50 MB more. */
   private static final int MAX_VALUES = 4 * PrefixList.MAX_PREFIXES;
 
+  /** Of a spreadsheet: the most prefixes, in ten columns. Reading them takes some 100 MB. */
+  private static final int MAX_CELLS = 11 * PrefixList.MAX_PREFIXES;
+
   static ListBody parse(Call call) {
+    if (!String.valueOf(call.headers().get("Content-Type")).matches("(?i)text/csv *(;.*)?")) {
+      return parseJson(call, List.of());
+    }
+    try {
+      ListSheet sheet = ListSheet.read(TextFile.decode("file", call.body()), MAX_CELLS);
+      return parseJson(call.withBody(Json.bytes(sheet.json())), sheet.notes());
+    } catch (BadFileException e) {
+      throw Problem.malformed("file", e.problem());
+    }
+  }
+
+  /** Adds to a reply what was left out of the request. */
+  ObjectNode withOmissions(ObjectNode reply) {
+    unknownLabels.forEach(label -> reply.withArrayProperty("unknown_labels").add(label));
+    notes.forEach(note -> reply.withArrayProperty("notes").add(note));
+    return reply;
+  }
+
+  private static ListBody parseJson(Call call, List<String> notes) {
     List<Map<Prefix, String>> read = new ArrayList<>();
     Map<String, Map<String, ColumnValue>> columns = new TreeMap<>();
     LargeBody.read(
@@ -59,7 +87,7 @@ record ListBody(PrefixList content, List<String> unknownLabels) {
             .filter(label -> !labels.contains(label))
             .distinct()
             .limit(UNKNOWN_LABELS_SHOWN)
-            .toList());
+            .toList(), notes);
   }
 
   private static void readColumns(JsonParser json, Map<String, Map<String, ColumnValue>> columns)

@@ -98,26 +98,64 @@ public final class PrefixLists {
         });
   }
 
-  private Reply put(Call call, String name, ListBody body, ByteString encoded) {
-    PrefixList content = body.content();
-    if (encoded.size() > ListLimits.MAX_BYTES) {
+  /** What a {@code PUT} would change, or its refusal. */
+  Reply explain(Call call) {
+    String name = name(call);
+    backend.catchUp();
+    return new Continued(
+        Work.PARSING,
+        () -> {
+          ListBody body = ListBody.parse(call);
+          Optional<StoredList> saved = savedLists().find(name);
+          ObjectNode json =
+              ListDifference.of(saved.map(list -> list.version().content()), body.content());
+          body.withOmissions(json.put("name", name));
+          return json.path("action").asText().equals("keep")
+              ? Reply.json(json)
+              : new Continued(Work.GENERAL, () -> ifAllowed(call, name, body.content(), json));
+        });
+  }
+
+  private Reply ifAllowed(Call call, String name, PrefixList content, ObjectNode difference) {
+    Optional<StoredList> saved = savedLists().find(name);
+    if (saved.isPresent() && !saved.get().mayBeChangedBy(call.token())) {
+      throw new Problem(Problem.Kind.FORBIDDEN, name + " belongs to " + saved.get().owner());
+    }
+    check(call, name, content);
+    Catalog catalog = backend.state().catalog();
+    if (!usersOf(name, catalog).isEmpty()) {
+      ListClaim claim = assess(name, content, catalog);
+      if (claim.getBrokenQuery() != 0) {
+        throw breaks(claim.getBrokenQuery(), claim.getObjection());
+      }
+    }
+    return Reply.json(difference);
+  }
+
+  private void check(Call call, String name, PrefixList content) {
+    int bytes = content.encoded().remaining();
+    if (bytes > ListLimits.MAX_BYTES) {
       throw new Problem(
           Problem.Kind.DOES_NOT_FIT,
           String.format(
               Locale.ROOT,
               "It takes %,d bytes when compressed, and a list may take %,d. Shorten the labels.",
-              encoded.size(),
+bytes,
               ListLimits.MAX_BYTES));
     }
     backend.catchUp();
     new RouteRules(backend.state()).checkImport(name, content, call.token());
+  }
+
+  private Reply put(Call call, String name, ListBody body, ByteString encoded) {
+    PrefixList content = body.content();
+    check(call, name, content);
     Command.Builder command =
         Command.newBuilder()
             .setAwaitsSwitches(true)
             .setPutList(SavedList.newBuilder().setName(name).setContent(encoded));
     Outcome outcome = save(call, command, content);
-    ObjectNode view = view(outcome.getList(), content);
-    body.unknownLabels().forEach(label -> view.withArrayProperty("unknown_labels").add(label));
+    ObjectNode view = body.withOmissions(view(outcome.getList(), content));
     return backend.onceSwitchesHave(
         /* needsLists= */ true,
         () ->

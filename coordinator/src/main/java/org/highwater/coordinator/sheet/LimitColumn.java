@@ -1,4 +1,4 @@
-package org.highwater.cli.names;
+package org.highwater.coordinator.sheet;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.highwater.cli.names.Spreadsheet.Row;
+import org.highwater.coordinator.sheet.Spreadsheet.Row;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.query.ListColumn;
 import org.highwater.language.QueryText;

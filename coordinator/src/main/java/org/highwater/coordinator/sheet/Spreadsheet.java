@@ -1,13 +1,13 @@
-package org.highwater.cli.names;
+package org.highwater.coordinator.sheet;
 
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -15,9 +15,6 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.highwater.cli.exit.CommandException;
-import org.highwater.cli.input.TextFiles;
-import org.highwater.cli.remote.ExitCodes;
 import org.highwater.core.list.VisibleText;
 
 /**
@@ -27,7 +24,7 @@ import org.highwater.core.list.VisibleText;
  *
  * @param comments the lines that begin with {@code #}, which are not among the rows
  */
-public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row> comments) {
+public record Spreadsheet(String file, String separator, List<Row> rows, List<Row> comments) {
   private static final Pattern NAMED_SEPARATOR = Pattern.compile("\"?sep=(.)\"?(?=\\R)");
 
   /** What {@code --csv} puts before text that a spreadsheet would take for a formula. */
@@ -35,6 +32,11 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
 
   /** The separator is chosen by the first rows, as telling a key can be slow. */
   private static final int ROWS_JUDGED = 1_000;
+
+  /** These two bound the time of reading. They are chosen by judgement. */
+  private static final int MAX_COLUMNS = 256;
+
+  private static final int MAX_CELL_CHARS = 8_192;
 
   /**
    * Cells have no spaces around them, and the last is not empty.
@@ -51,17 +53,25 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
   /**
    * Takes the separator that sets a key apart in the most rows.
    *
-   * @param file {@code -} is standard input
+   * @param mostCells a file with more is refused before it takes their memory
    * @param isKey tells a cell of the column that identifies a row
    */
-  public static Spreadsheet read(Path file, Predicate<String> isKey) throws IOException {
-    String text = TextFiles.read(file);
+  public static Spreadsheet read(TextFile source, int mostCells, Predicate<String> isKey) {
+    String file = source.name();
+    String text = source.text();
     Matcher named = NAMED_SEPARATOR.matcher(text);
     boolean isNamed = named.lookingAt();
     String table = text.substring(isNamed ? named.end() : 0);
     List<Spreadsheet> readings = new ArrayList<>();
     String mistake = null;
-    for (String separator : isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t")) {
+    List<String> separators = isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t");
+    String marks = String.join("", separators);
+    if (table.lines().count() + table.chars().filter(each -> marks.indexOf(each) >= 0).count() > mostCells) {
+      throw malformed(
+          file,
+          String.format(Locale.ROOT, "it has over %,d cells: delete the columns and rows that are not needed", mostCells));
+    }
+    for (String separator : separators) {
       try {
         readings.add(
             new Spreadsheet(
@@ -79,14 +89,23 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
     if (mistake != null && best.filter(one -> one.splitRowsWith(isKey) > 0).isEmpty()) {
       throw malformed(file, mistake);
     }
+    best.orElseThrow().rows().forEach(best.orElseThrow()::refuseIfTooLarge);
     return best.orElseThrow();
   }
 
-  public CommandException wrong(Row row, String problem) {
+  private void refuseIfTooLarge(Row row) {
+    if (row.cells().size() > MAX_COLUMNS) {
+      throw wrong(row, "it has over " + MAX_COLUMNS + " columns");
+    } else if (row.cells().stream().anyMatch(cell -> cell.length() > MAX_CELL_CHARS)) {
+      throw wrong(row, "a cell has over " + MAX_CELL_CHARS + " characters");
+    }
+  }
+
+  public BadFileException wrong(Row row, String problem) {
     return wrong("line " + row.line() + ": " + problem);
   }
 
-  public CommandException wrong(String problem) {
+  public BadFileException wrong(String problem) {
     return malformed(file, problem);
   }
 
@@ -109,7 +128,7 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
         .count();
   }
 
-  private static List<Row> parse(String text, String separator) throws IOException {
+  private static List<Row> parse(String text, String separator) {
     CSVFormat format =
         CSVFormat.RFC4180
             .builder()
@@ -131,11 +150,13 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
           rows.add(new Row(parser.getCurrentLineNumber(), cells, record.size()));
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return rows;
   }
 
-  private static List<Row> commentsIn(String text, String separator) throws IOException {
+  private static List<Row> commentsIn(String text, String separator) {
     List<Row> comments = new ArrayList<>();
     List<String> lines = text.lines().toList();
     for (int at = 0; at < lines.size(); at++) {
@@ -157,7 +178,7 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
     return FORMULA_GUARD.matcher(VisibleText.of(cell)).replaceFirst("");
   }
 
-  private static CommandException malformed(Path file, String problem) {
-    return new CommandException(ExitCodes.MALFORMED, file + ": " + problem);
+  private static BadFileException malformed(String file, String problem) {
+    return new BadFileException(file, problem);
   }
 }

@@ -1,4 +1,4 @@
-package org.highwater.cli.names;
+package org.highwater.coordinator.sheet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -219,6 +219,6 @@ class NamesCsvTest {
 
   private NamesCsv open(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("list.csv"), text);
-    return new NamesCsv(file, "a prefix", prefix -> Prefixes.parse(prefix).map(Prefix::toString));
+    return new NamesCsv(TextFile.decode("list.csv", Files.readAllBytes(file)), 10_000, "a prefix", prefix -> Prefixes.parse(prefix).map(Prefix::toString));
   }
 }

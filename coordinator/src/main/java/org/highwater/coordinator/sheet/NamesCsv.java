@@ -1,7 +1,5 @@
-package org.highwater.cli.names;
+package org.highwater.coordinator.sheet;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,14 +11,13 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.highwater.cli.exit.CommandException;
-import org.highwater.cli.names.Spreadsheet.Row;
+import org.highwater.coordinator.sheet.Spreadsheet.Row;
 
 /**
  * A {@link Spreadsheet} that gives things, such as prefixes, their names. The rows above the first
  * thing are titles and headings.
  */
-final class NamesCsv {
+public final class NamesCsv {
   private static final Pattern THING_HEADING = Pattern.compile("(?i)prefix|id");
   private static final Pattern NAME_HEADING = Pattern.compile("(?i)name|customer");
 
@@ -45,16 +42,15 @@ final class NamesCsv {
   private final List<Row> entries;
 
   /**
-   * @param file {@code -} is standard input
+   * @param mostCells as {@link Spreadsheet#read} takes it
    * @param what a thing is, for messages
    * @param usualForm of a thing's text; empty if that is not valid
    */
-  NamesCsv(Path file, String what, Function<String, Optional<String>> usualForm)
-      throws IOException {
+  public NamesCsv(TextFile file, int mostCells, String what, Function<String, Optional<String>> usualForm) {
     this.what = what;
     this.usualForm = usualForm;
     Predicate<String> isThing = cell -> usualForm.apply(cell).isPresent();
-    sheet = Spreadsheet.read(file, isThing);
+    sheet = Spreadsheet.read(file, mostCells, isThing);
     List<Row> rows = sheet.rows();
     List<Row> above =
         rows.stream().takeWhile(row -> row.cells().stream().noneMatch(isThing)).toList();
@@ -144,12 +140,12 @@ final class NamesCsv {
         .orElseThrow(() -> sheet.wrong(row, "\"" + cell + "\" is not " + what));
   }
 
-  private CommandException noName(Row row) {
+  private BadFileException noName(Row row) {
     return sheet.wrong(row, "expected a comma and a name beside " + thingOf(row));
   }
 
   /** By thing, in the file's order. More than so many are refused. */
-  Map<String, String> names(int most) {
+  public Map<String, String> names(int most) {
     Map<String, String> names = new LinkedHashMap<>();
     int width =
         headings.width() > 0
@@ -196,11 +192,11 @@ final class NamesCsv {
         if (limits.putIfAbsent(read.name(), read.values(entries, nameColumn)) != null) {
           throw sheet.wrong(headings, "two columns are named " + read.name());
         }
-      } catch (CommandException notLimits) {
+      } catch (BadFileException notLimits) {
         if (LimitColumn.isMeant(headings, entries, column)) {
           throw notLimits;
         }
-        skipped.accept("Column " + (column + 1) + " is left out (" + notLimits.getMessage() + ").");
+        skipped.accept("Column " + (column + 1) + " is left out (" + notLimits.problem() + ").");
       }
     }
     return limits;
