@@ -49,3 +49,12 @@ blame the coordinator (reasoned, not provoked).
   them. Now the interval is a box, and the estimate a line across it.
 - A read of a history was first abandoned whenever a new answer came. One that took over 5 s would never have ended. We saw that in
   the code, not in a run. Reads now queue.
+
+## Lists, a customer's report, and who uses the room
+
+These closed what an operator's trial had found impossible. The choices were made by reasoning and by looking at screenshots.
+
+- **An upload is explained before it is saved,** since it replaces the whole list, and a wrong column or a cut-off file would otherwise remove customers in silence. [The coordinator reads the file](kept-in-files.md).
+- **The customer's report is one piece of markup** that is shown, printed, copied and saved. Its plot is SVG, since a canvas is cropped in print and lost in a file. A public link was rejected: it would be the first page of data without a token.
+- **How many more queries fit** first divided the free room by the mean reservation. With one query standing it said 6, because the processor's reservation includes what a switch spends without any query. It now uses what the newest queries added.
+- **A follow-up's row opens five more follow-ups,** which are cancelled with their parent's. Follow-ups come last in the list of queries. Hiding them would have hidden what they take of a quota.

@@ -9,18 +9,19 @@ import { ComposePage, EditPage } from './pages/compose/page.js';
 import { FleetPage } from './pages/fleet/page.js';
 import { FollowUpPage } from './pages/follow-up.js';
 import { IncidentsPage } from './pages/incident/page.js';
+import { ListsPage } from './pages/lists/page.js';
 import { OverviewPage } from './pages/overview/page.js';
 import { QueriesPage } from './pages/queries.js';
 import { QueryPage } from './pages/query/page.js';
 import { SignInPage } from './pages/sign-in.js';
 import { Empty, Notice } from './parts/basics.js';
 import { ConnectionNotice, Header, ShortcutsDialog } from './parts/frame.js';
-import { go, route } from './route.js';
+import { go, route, scrollToPlace } from './route.js';
 import { toggleTheme } from './theme.js';
 import { html, render, useEffect, useErrorBoundary, useLayoutEffect, useRef, useState } from './view.js';
 
 const PAGES = new Map(
-  Object.entries({ '': OverviewPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, incidents: IncidentsPage, access: AccessPage }),
+  Object.entries({ '': OverviewPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, incidents: IncidentsPage, lists: ListsPage, access: AccessPage }),
 );
 
 function Page({ state, path, params }) {
@@ -41,8 +42,8 @@ function SignedIn() {
   const main = useRef();
   const place = path.join('/');
   useLayoutEffect(() => {
-    scrollTo(0, 0);
     if (!main.current.contains(document.activeElement)) main.current.focus({ preventScroll: true });
+    return scrollToPlace();
   }, [place]);
   useEffect(() => {
     const title = [main.current.querySelector('h1')?.textContent, 'Highwater'].filter(Boolean).join(' · ');

@@ -3,6 +3,8 @@ import { dropRefused, session } from './session.js';
 
 const READ_TIMEOUT_MS = 5000;
 const CHANGE_TIMEOUT_MS = 12_000;
+/** 2 Mbps, as over a poor VPN. */
+const UPLOAD_BYTES_A_MS = 250;
 const PAUSE_BETWEEN_ROUNDS_MS = 700;
 const ROUNDS = 4;
 
@@ -52,15 +54,17 @@ export async function ask(origin, path, { headers, ...options }) {
  * All attempts at a change share an idempotency key, so it happens at most once. Each names the last change that it
  * may follow, and only a request that is still being sent learns of newer ones, so one that was given up undoes nothing.
  *
+ * @param body sent as JSON, unless it is a file
  * @param rounds how often to go round the coordinators, which outlasts an election by default
  */
 export async function request(method, path, { body, headers, signal, rounds = ROUNDS } = {}) {
   const ofChange = method !== 'GET' && { 'Idempotency-Key': newIdempotencyKey(), 'Highwater-Last-Change': 0 };
-  const options = { method, body: JSON.stringify(body), headers: { ...ofChange, ...headers, ...(body && { 'Content-Type': 'application/json' }) } };
+  const isFile = body instanceof Blob;
+  const options = { method, body: isFile ? body : JSON.stringify(body), headers: { ...ofChange, ...headers, ...(body && { 'Content-Type': isFile ? body.type : 'application/json' }) } };
   let failure = new Problem({ code: 'unavailable', detail: 'no coordinator can be reached' });
   for (let attempt = 1; ; attempt++) {
     const origin = current;
-    const timeout = AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS);
+    const timeout = AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS + (isFile ? body.size / UPLOAD_BYTES_A_MS : 0));
     try {
       const response = await ask(origin, path, { ...options, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
       return await response.json();

@@ -5,15 +5,12 @@ import { useRead } from '../link/hooks.js';
 import { Badge, Card, Empty, Failure, Field, FormButton, Notice, Table, isAdministrator, mayChange } from '../parts/basics.js';
 import { href } from '../route.js';
 import { html, useState } from '../view.js';
-import { FollowUpButton } from './follow-up.js';
+import { FOLLOW_UP_OWNER, FollowUpButton } from './follow-up.js';
 
 const FIRING_ROWS = 50;
 const KINDS = ['webhook', 'alertmanager', 'blackhole', 'flowspec'];
 const epochsIn = (seconds) => Math.ceil((1000 * seconds) / EPOCH_MS);
 const destinationPath = (name) => `/v1/alerts/destinations/${encodeURIComponent(name)}`;
-
-/** The coordinator cancels this owner's queries within minutes, and their rules with them. */
-const FOLLOW_UP_OWNER = '(incidents)';
 
 /** Keeps the choices that it opened with, since a browser replaces a chosen one that goes with another. */
 function SteadySelect({ name, options }) {
@@ -119,7 +116,7 @@ function FiringAlert({ alert, me, queries }) {
         ${alert.undelivered && html`<${Badge} tone="bad">undelivered<//>`}
         ${alert.no_route && html`<${Badge} tone="warn">no route<//> <small>${alert.no_route}</small>`}
       </td>
-      <td>${dateTime(Date.parse(alert.since))}</td>
+      <td>${dateTime(Date.parse(alert.since))} ${key && html`<a class="to-incident" href=${href('incidents', { state: 'open', target: Object.values(alert.key).join(','), rule: alert.rule })}>incident</a>`}</td>
       <td class="actions">${key && html`<${FollowUpButton} parent=${saved} keyText=${key} me=${me} queries=${queries} />`}</td>
     </tr>
   `;

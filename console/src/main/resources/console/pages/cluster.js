@@ -1,7 +1,7 @@
 // The coordinators, and how much room is left. It needs only the status, which a coordinator gives even without a majority.
 import { clock, counted, duration, epochTime, whole } from '../format.js';
 import { Badge, Card, Figure, Notice, Table } from '../parts/basics.js';
-import { Capacity } from '../parts/budgets.js';
+import { Room } from '../parts/room.js';
 import { SitesCard } from '../parts/sites.js';
 import { html } from '../view.js';
 
@@ -21,7 +21,7 @@ function Member({ member, asked }) {
   `;
 }
 
-export function ClusterPage({ status, recent }) {
+export function ClusterPage({ status, queries, recent }) {
   const voters = status.coordinators.filter((member) => member.voter);
   const up = voters.filter((member) => member.reachable).length;
   const working = voters.filter(works).length;
@@ -51,6 +51,6 @@ export function ClusterPage({ status, recent }) {
       <//>
     <//>
     <${SitesCard} sites=${status.sites} />
-    <${Card} title="Room for queries" aside="a query is refused when a budget would pass 100%"><div class="capacity"><${Capacity} capacity=${status.capacity} /></div><//>
+    <${Room} status=${status} queries=${queries} />
   `;
 }

@@ -16,6 +16,16 @@ import { html, observable, useEffect, useMemo, useRef, useState } from '../view.
 const ROWS = 8;
 const NOTHING = [];
 
+/** The coordinator cancels this owner's queries within minutes, and their rules with them. */
+export const FOLLOW_UP_OWNER = '(incidents)';
+
+const firstName = (saved) => saved.first_name ?? saved.name;
+
+/** The id of the query whose key this one follows up, if this page submitted it. */
+const parentOf = (saved) => /^(?:by (?:protocol|source|destination)[a-z ]*|where it enters)(?: \(filter \w+\))?: (q-\d+) /.exec(firstName(saved))?.[1];
+
+export const isFollowUp = (saved) => saved.owner === FOLLOW_UP_OWNER || Boolean(parentOf(saved));
+
 /** By a follow-up's name: `'saving'`, or why it was not saved. */
 const attempts = observable(new Map());
 const noteAttempt = (name, state) => attempts.set(new Map(attempts.get()).set(name, state));
@@ -44,17 +54,28 @@ function markOf(filter = {}) {
   return Object.keys(filter).length ? ` (filter ${(hash >>> 0).toString(36)})` : '';
 }
 
+/** A key's traffic is split by its other end. A follow-up's own prefix is split further instead, down to its addresses. */
+function addressQuestionsOf(parent) {
+  const { key: fields, filter = {} } = parent.query;
+  const [own, length] = fields[0]?.split('/') ?? [];
+  const isNested = Boolean(parentOf(parent));
+  const has = (address) => (isNested ? address in filter : fields.some((field) => field.startsWith(address)));
+  const splitsOwn = isNested && length;
+  const address = splitsOwn ? own : has('src_ip') && !has('dst_ip') ? 'dst_ip' : 'src_ip';
+  const end = address === 'src_ip' ? 'source' : 'destination';
+  const [hosts, narrow, wide] = [[`by ${end} address`, [address]], [`by ${end}`, [`${address}/24`]], [`by ${end} network`, [`${address}/16`]]];
+  if (splitsOwn) return length < 24 ? [narrow, hosts] : [hosts];
+  return isNested && own === address ? [] : [narrow, wide];
+}
+
 /** Reflection has one source port and a SYN flood one destination port, so each port gets its own query. */
 function followUpsOf(parent, key) {
-  const has = (address) => parent.query.key.some((field) => field.startsWith(address));
-  const [end, address] = has('src_ip') && !has('dst_ip') ? ['destination', 'dst_ip'] : ['source', 'src_ip'];
   return [
     ['by protocol and source port', ['proto', 'src_port']],
     ['by protocol and destination port', ['proto', 'dst_port']],
-    [`by ${end}`, [`${address}/24`]],
-    [`by ${end} network`, [`${address}/16`]],
+    ...addressQuestionsOf(parent),
     ['where it enters', ['device', 'in_if']],
-  ].map(([title, fields]) => ({
+  ].filter(([, fields]) => !parentOf(parent) || String(fields) !== String(parent.query.key)).map(([title, fields]) => ({
     title,
     query: {
       name: `${title}${markOf(parent.query.filter)}: ${parent.id} ${key}`.slice(0, 200),
@@ -66,8 +87,6 @@ function followUpsOf(parent, key) {
     },
   }));
 }
-
-const firstName = (saved) => saved.first_name ?? saved.name;
 
 /** Oldest first. */
 const allStandingAs = (queries, name) =>
@@ -108,6 +127,11 @@ function submitMissing(parent, key, queries) {
   for (const { query } of followUpsOf(parent, key)) if (!standingAs(queries, query.name)) submit(query);
 }
 
+function followUp(parent, key, me, queries) {
+  if (me.role !== 'viewer') submitMissing(parent, key, queries);
+  go(`follow-up/${parent.id}`, { key });
+}
+
 /**
  * Only a click submits anything: opening a link never does.
  *
@@ -115,10 +139,7 @@ function submitMissing(parent, key, queries) {
  */
 export function FollowUpButton({ parent, keyText: key, pastEpoch, me, queries }) {
   const [asking, setAsking] = useState(false);
-  const start = async () => {
-    if (me.role !== 'viewer') submitMissing(parent, key, queries);
-    go(`follow-up/${parent.id}`, { key });
-  };
+  const start = async () => followUp(parent, key, me, queries);
   const what = keyLabel(key, parent.query.key);
   return html`
     <span onClick=${(event) => event.stopPropagation()}>
@@ -133,7 +154,7 @@ export function FollowUpButton({ parent, keyText: key, pastEpoch, me, queries })
   `;
 }
 
-function Breakdown({ saved, recent, catchingUp }) {
+function Breakdown({ saved, recent, catchingUp, onOpen }) {
   const current = currentOf(saved.id, recent);
   const { data: newest, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
   // When a flood pauses, its last answer says more than the quiet that follows.
@@ -152,7 +173,7 @@ function Breakdown({ saved, recent, catchingUp }) {
       <${Table} name="breakdown" columns=${[saved.query.key.join(' · '), '', 'Share>', 'Estimate>']}>
         ${answer.keys.slice(0, ROWS).map((listed) => html`
           <tr key=${keyText(listed.key)}>
-            <td class="mono clipped">${keyLabel(keyText(listed.key), saved.query.key)}</td>
+            <td><button class="link mono" data-row title="Follow this row up" onClick=${() => onOpen(saved, keyText(listed.key))}>${keyLabel(keyText(listed.key), saved.query.key)}</button></td>
             <td><${Meter} parts=${[['info', share(listed)]]} /></td>
             <td class="number">${percent(share(listed))}</td>
             <td class="number" title="${units.amount(listed.lower)} to ${units.amount(listed.upper)}"><b>${units.amount(listed.estimate)}</b></td>
@@ -186,7 +207,12 @@ export function FollowUpPage({ id, me, queries, recent, catchingUp, params: { ke
   if (!followUps.length) return html`<${Empty} title="There is no such key to follow up"><a href="#/queries">See the queries</a><//>`;
   const cards = followUps.map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
   const unmarked = followUps.map(({ query }) => query.name.replace(FILTER_MARK, ''));
-  const own = [...queries.values()].filter((saved) => saved.state === 'standing' && mayChange(me, saved.owner) && unmarked.includes(firstName(saved)?.replace(FILTER_MARK, '')));
+  // Also the follow-ups of their rows. A parent is older than its follow-ups, which ends the search.
+  const isBelow = (saved) => {
+    const above = queries.get(parentOf(saved));
+    return unmarked.includes(firstName(saved)?.replace(FILTER_MARK, '')) || (above?.submitted_at_ms < saved.submitted_at_ms && isBelow(above));
+  };
+  const own = [...queries.values()].filter((saved) => saved.state === 'standing' && mayChange(me, saved.owner) && isBelow(saved));
   return html`
     <div class="row">
       <h1><bdi>${keyLabel(key, parent.query.key)}</bdi></h1>
@@ -204,7 +230,7 @@ export function FollowUpPage({ id, me, queries, recent, catchingUp, params: { ke
     <div class="columns even follow-ups">
       ${cards.map(({ title, saved, attempt }) => html`
         <${Card} key=${title} title=${title.replace(/^./, (first) => first.toUpperCase())} aside=${saved && html`<a href=${href(`queries/${saved.id}`)}>${saved.id}</a>`} flush>
-          ${saved ? html`<${Breakdown} key=${saved.id} saved=${saved} recent=${recent.get(saved.id) ?? NOTHING} catchingUp=${catchingUp} />`
+          ${saved ? html`<${Breakdown} key=${saved.id} saved=${saved} recent=${recent.get(saved.id) ?? NOTHING} catchingUp=${catchingUp} onOpen=${(from, row) => followUp(from, row, me, queries)} />`
             : attempt?.message ? html`<div class="padded"><${Failure} error=${attempt} /></div>`
             : html`<${Empty} title=${attempt ? 'Saving…' : 'Not running'}>${me.role === 'viewer' && 'An operator can submit it.'}<//>`}
         <//>

@@ -1,11 +1,14 @@
 // Every query with its newest answer, and those that need a look counted above them.
-import { epochTime, keyLabel, keyText, matches, scaled, thresholdOf, titleOf, unitsIn, whole } from '../format.js';
+import { epochTime, keyLabel, keyText, matches, percent, scaled, thresholdOf, titleOf, unitsIn, whole } from '../format.js';
 import { RECENT_EPOCHS, currentOf, dueEpoch, peakOf } from '../link/live.js';
 import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
+import { budgetName } from '../parts/budgets.js';
 import { AnswerBadges, Legend, cellOf, describe, flawsOf, partOfEnvelope } from '../parts/condition.js';
 import { QueryText } from '../parts/query-text.js';
+import { partOf } from '../parts/room.js';
 import { adjust, href } from '../route.js';
 import { Component, html } from '../view.js';
+import { isFollowUp } from './follow-up.js';
 
 const PAGE_ROWS = 50;
 const NOTHING = [];
@@ -24,14 +27,18 @@ const VIEWS = {
 const excess = ({ listing: answer }) => (answer?.keys[0] ? answer.keys[0].estimate / thresholdOf(answer.keys[0], answer) : 0);
 const trouble = ({ overdue, answer }) => (overdue ? 100 : !answer ? 0 : (answer.status === 'ok' ? 0 : 10) + flawsOf(answer).length);
 
-/** Sorting is stable, and rows start newest first. */
+/** Sorting is stable, and rows start newest first, with follow-ups after all others. */
 const ORDERS = {
   trouble: ['Trouble first', (a, b) => trouble(b) - trouble(a)],
   newest: ['Newest first', () => 0],
   name: ['By name', (a, b) => titleOf(a.saved).localeCompare(titleOf(b.saved))],
   excess: ['Furthest above threshold', (a, b) => excess(b) - excess(a)],
-  counters: ['Most counters', (a, b) => b.saved.cost.counters - a.saved.cost.counters],
 };
+
+const ordersWith = (budgets) => ({
+  ...ORDERS,
+  ...Object.fromEntries(budgets.map((each) => [each.budget, [`Most ${budgetName(each.budget).toLowerCase()}`, (a, b) => partOf(b.saved, each) - partOf(a.saved, each)]])),
+});
 
 function rowOf(saved, catchingUp, recent = NOTHING) {
   const answer = currentOf(saved.id, recent);
@@ -62,16 +69,17 @@ function Strip({ recent, newest }) {
 
 class Row extends Component {
   shouldComponentUpdate(next) {
-    return ['saved', 'recent', 'answer', 'listing', 'overdue'].some((name) => next[name] !== this.props[name]);
+    return ['saved', 'recent', 'answer', 'listing', 'overdue', 'cost'].some((name) => next[name] !== this.props[name]);
   }
 
-  render({ saved, recent, answer, listing, overdue }) {
+  render({ saved, recent, answer, listing, overdue, cost }) {
     const top = listing?.keys[0];
     const cancelled = saved.state === 'cancelled';
     return html`
       <tr class=${overdue || (answer && answer.status !== 'ok') ? 'troubled' : ''}>
         <td class="clipped">
           <a data-row href=${href(`queries/${saved.id}`)}><bdi>${titleOf(saved)}</bdi></a> <small>${saved.id} · ${saved.owner}</small>
+          ${cost && html` <${Badge} tone="info">${cost}<//>`}
           <div class="clipped" title=${saved.text}><${QueryText} text=${saved.text} /></div>
         </td>
         <td><div class="badges">
@@ -90,7 +98,7 @@ class Row extends Component {
   }
 }
 
-export function QueriesPage({ me, queries, recent, catchingUp, params }) {
+export function QueriesPage({ me, status, queries, recent, catchingUp, params }) {
   if (!queries.size) {
     return html`
       <h1>Queries</h1>
@@ -101,13 +109,17 @@ export function QueriesPage({ me, queries, recent, catchingUp, params }) {
     `;
   }
   const view = Object.hasOwn(VIEWS, params.view) ? params.view : 'all';
-  const order = Object.hasOwn(ORDERS, params.order) ? params.order : 'trouble';
+  const orders = ordersWith(status.capacity.budgets);
+  const order = Object.hasOwn(orders, params.order) ? params.order : 'trouble';
+  const budget = status.capacity.budgets.find((each) => each.budget === order);
+  const owner = params.mine ? me.owner : params.owner;
   const found = [...queries.values()]
     .reverse()
+    .sort((a, b) => isFollowUp(a) - isFollowUp(b))
     .map((saved) => rowOf(saved, catchingUp, recent.get(saved.id)))
-    .filter((row) => (!params.mine || row.saved.owner === me.owner) && matches(textOf(row), params.search ?? ''));
+    .filter((row) => (!owner || row.saved.owner === owner) && matches(textOf(row), params.search ?? ''));
   const inView = (name) => found.filter((row) => (row.saved.state === 'cancelled') === (name === 'cancelled') && VIEWS[name].holds(row));
-  const rows = inView(view).sort(ORDERS[order][1]);
+  const rows = inView(view).sort(orders[order][1]);
   const first = PAGE_ROWS * Math.max(0, Math.min(Number(params.page) || 0, Math.ceil(rows.length / PAGE_ROWS) - 1));
   const narrow = (changes) => adjust({ ...changes, page: null });
   const turn = (step) => (adjust({ page: first / PAGE_ROWS + step }), scrollTo(0, 0));
@@ -116,9 +128,10 @@ export function QueriesPage({ me, queries, recent, catchingUp, params }) {
       <h1 class="grow">Queries</h1>
       <input type="search" aria-label="Search queries" placeholder="Search name, owner, text or largest key" size="36"
         value=${params.search ?? ''} onInput=${(event) => narrow({ search: event.target.value })} />
-      <${Choice} label="Owner" options=${[['', "Everyone's"], ['1', 'Mine']]} value=${params.mine ?? ''} onChange=${(mine) => narrow({ mine })} />
+      <${Choice} label="Owner" options=${[['', "Everyone's"], [me.owner, 'Mine'], ...(owner && owner !== me.owner ? [[owner, `${owner}'s`]] : [])]} value=${owner ?? ''}
+        onChange=${(chosen) => narrow({ owner: chosen === me.owner ? null : chosen, mine: chosen === me.owner ? 1 : null })} />
       <select aria-label="Order" value=${order} onChange=${(event) => narrow({ order: event.target.value })}>
-        ${Object.entries(ORDERS).map(([name, [label]]) => html`<option value=${name}>${label}</option>`)}
+        ${Object.entries(orders).map(([name, [label]]) => html`<option value=${name}>${label}</option>`)}
       </select>
     </div>
     <div class="figures">
@@ -133,7 +146,7 @@ export function QueriesPage({ me, queries, recent, catchingUp, params }) {
     </div>
     <${Card} flush>
       <${Table} name="queries" columns=${['Query', 'Newest answer', 'Last 2 minutes', 'Keys>', 'Largest key', 'Its estimate>']}>
-        ${rows.slice(first, first + PAGE_ROWS).map((row) => html`<${Row} key=${row.saved.id} ...${row} />`)}
+        ${rows.slice(first, first + PAGE_ROWS).map((row) => html`<${Row} key=${row.saved.id} ...${row} cost=${budget && `${percent(partOf(row.saved, budget))} of ${budgetName(order).toLowerCase()}`} />`)}
       <//>
       ${!rows.length && html`<${Empty} title="No query matches" />`}
       <footer class="row">

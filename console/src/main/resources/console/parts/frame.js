@@ -32,7 +32,7 @@ export function Header({ me, status, lostAtMs, page, onHelp }) {
       <nav>
         ${link('', 'Overview')} ${link('queries', 'Queries')} ${link('incidents', 'Incidents')} ${link('fleet', 'Fleet', away > 0 && `${whole(away)} disconnected`)}
         ${link('cluster', 'Cluster', down > 0 && `${down} down`)} ${link('alerts', 'Alerts', status?.firing_alerts > 0 && `${whole(status.firing_alerts)} firing`)}
-        ${isAdministrator(me) && link('access', 'Access')}
+        ${link('lists', 'Lists')} ${isAdministrator(me) && link('access', 'Access')}
       </nav>
       <span class="connection ${tone}" role="status">${text}</span>
       <a class="button primary" href="#/new">New query</a>

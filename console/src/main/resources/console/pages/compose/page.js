@@ -5,7 +5,7 @@ import { useChange, useRead } from '../../link/hooks.js';
 import { noteQuery } from '../../link/live.js';
 import { Card, Empty, Facts, Failure, Notice, mayChange } from '../../parts/basics.js';
 import { QueryText, coloured, onLines } from '../../parts/query-text.js';
-import { go } from '../../route.js';
+import { go, href } from '../../route.js';
 import { html, useEffect, useLayoutEffect, useRef, useState } from '../../view.js';
 import { Editor, splitAt } from './editor.js';
 import { EXAMPLES, LANGUAGE } from './examples.js';
@@ -40,6 +40,8 @@ function useAssessment(draft, target) {
 }
 
 function Mistake({ mistake, text, onMend }) {
+  const list = /there is no prefix list named ([\w.-]+)/.exec(mistake.message)?.[1];
+  if (list) return html`<${Notice} tone="bad" title="No such list">There is no prefix list named ${list}. <a href=${href('lists', { upload: list })}>Upload it</a>, or see <a href="#/lists">the lists</a>.<//>`;
   if (!mistake.line) return html`<${Failure} error=${mistake} />`;
   const word = /^Did you mean (\S+)\?$/.exec(mistake.suggestion)?.[1];
   const [before, , after] = splitAt(text, mistake);
@@ -65,7 +67,7 @@ export function EditPage({ id, me, ...page }) {
 export function ComposePage({ me, status, queries, params, edited }) {
   const target = edited ? editOf(edited) : NEW_QUERY;
   const source = edited ?? queries.get(params.from);
-  const original = source && { name: source.name ?? '', text: onLines(source.text) };
+  const original = source ? { name: source.name ?? '', text: onLines(source.text) } : params.text ? { name: '', text: params.text } : undefined;
   const stored = JSON.parse(sessionStorage.getItem(draftItem(edited)));
   const [draft, setDraft] = useState((edited ? stored ?? original : original ?? stored) ?? BLANK);
   const draftId = JSON.stringify([edited?.id, edited?.version, bodyOf(draft)]);

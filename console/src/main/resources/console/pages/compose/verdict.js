@@ -45,13 +45,14 @@ function Offer({ forms, label, explain, capacity, disabled, onAccept }) {
   `;
 }
 
-function Offers({ offer, verdict, ...shared }) {
+function Offers({ offer, verdict, budget, ...shared }) {
   const offers = [
     offer.with_epsilon && [offer.with_epsilon, `Submit within ${exactPercent(offer.epsilon)}`],
     offer.with_threshold && [offer.with_threshold, `Submit above ${amountOf(offer.with_threshold.query)}`],
     offer.with_device_filter && [offer.with_device_filter, "Submit without those switches"],
   ].filter(Boolean);
   if (offers.length) return offers.map(([forms, label]) => html`<${Offer} key=${forms.text} forms=${forms} label=${label} ...${shared} />`);
+  if (budget === 'plan_entries') return html`<p>This limit is on the number of queries and the length of their filters, so no accuracy or threshold would fit.</p>`;
   return verdict === 'over_quota'
     ? html`<p>Cancel one of your queries, or ask an administrator for a larger quota.</p>`
     : html`<p>No accuracy or threshold would fit. Narrow it with WHERE, or cancel another query.</p>`;
@@ -75,7 +76,7 @@ export function Verdict({ explained, edited, capacity, ...forOffers }) {
     `}
     ${verdict === 'over_quota' && html`<${Notice} tone="warn" title="Over your quota">${inWordsOfText(detail)}<//>`}
     ${verdict === 'does_not_fit' && html`<${Notice} tone="bad" title="Does not fit"><b>${budgetName(budget)}:</b> ${inWordsOfText(detail)}<//>`}
-    ${(verdict === 'does_not_fit' || offer) && html`<${Offers} offer=${offer ?? {}} verdict=${verdict} capacity=${capacity} ...${forOffers} />`}
+    ${(verdict === 'does_not_fit' || offer) && html`<${Offers} offer=${offer ?? {}} verdict=${verdict} budget=${budget} capacity=${capacity} ...${forOffers} />`}
     ${meaningOf(query)}
     <${Cost} cost=${cost} capacity=${capacity} short=${budget} />
   `;

@@ -2,11 +2,10 @@
 import { clock, dateTime, duration, scaled } from '../../format.js';
 import { colour, plotAxis, theme } from '../../theme.js';
 import { html, useLayoutEffect, useRef, useState, useWidth } from '../../view.js';
+import { rate } from './figures.js';
 
 const HEIGHT_PX = 200;
 const DAY_SECONDS = 86_400;
-
-export const rate = (value, unit) => (unit === 'distinct' ? `${scaled(value)} distinct` : scaled(value, unit));
 
 export function SeriesPlot({ series: { start, step_seconds: step, values, peak: { unit } } }) {
   const frame = useRef();

@@ -4,7 +4,9 @@ import { useRead } from '../../link/hooks.js';
 import { Badge, Card, Empty, Failure, Figure, Meter, Notice, Table } from '../../parts/basics.js';
 import { href } from '../../route.js';
 import { html } from '../../view.js';
-import { SeriesPlot, rate } from './plot.js';
+import { CustomerReport } from './customer.js';
+import { intervalOf, peakOf, rate } from './figures.js';
+import { SeriesPlot } from './plot.js';
 import { Mitigations, RouteBadges, RouteState } from './routes.js';
 
 const NO_BREAKDOWNS = {
@@ -14,10 +16,6 @@ const NO_BREAKDOWNS = {
 };
 
 const timeOf = (text) => clock(Date.parse(text));
-const intervalOf = ({ lower, upper, unit }) => (upper === null ? `at least ${rate(lower, unit)}` : lower === upper ? 'exact' : `${rate(lower, unit)} to ${rate(upper, unit)}`);
-
-/** A peak is only a floor if it counts a part of the target, or of the switches. */
-export const peakOf = ({ peak, missing_switches: missing }) => (peak.upper === null || missing ? `≥ ${rate(peak.lower, peak.unit)}` : rate(peak.value, peak.unit));
 
 export const StateBadges = ({ incident }) => html`
   <div class="badges">
@@ -45,9 +43,10 @@ function Breakdown({ name, breakdown }) {
   `;
 }
 
-export function Report({ id, me }) {
+export function Report({ id, me, forCustomer }) {
   const { data: incident, error } = useRead(`/v1/incidents/${encodeURIComponent(id)}`, EPOCH_MS / 2);
   if (!incident) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
+  if (forCustomer) return html`<${Failure} error=${error} /><${CustomerReport} incident=${incident} />`;
   const { peak, alerts, routes, missing_switches: missing } = incident;
   const breakdowns = Object.entries(incident.breakdowns);
   return html`
@@ -56,6 +55,7 @@ export function Report({ id, me }) {
       <${StateBadges} incident=${incident} />
       <span class="grow">${incident.vector}</span>
       <small>${incident.id}</small>
+      <a class="button" href=${href(`incidents/${incident.id}`, { for: 'customer' })}>Report for a customer</a>
     </div>
     <${Failure} error=${error} />
     <div class="figures">

@@ -92,8 +92,13 @@ public final class ListChanges {
       if (list.path("owner").asText().equals(owner) && !manifest.lists.containsKey(name)) {
         List<String> users =
             Stream.concat(
-                    wanted.stream().filter(query -> query.draft().listNames().contains(name)).map(QueryRequest::name),
-                    list.path("queries").valueStream().map(JsonNode::asText).filter(id -> !superseded.contains(id)))
+                    wanted.stream()
+                        .filter(query -> query.draft().listNames().contains(name))
+                        .map(QueryRequest::name),
+                    list.path("queries")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .filter(id -> !superseded.contains(id)))
                 .toList();
         report.add("list", name, "remove", null).prune(() -> remove(name, users));
       }

@@ -79,7 +79,10 @@ public final class Manifest {
     }
     for (Setting each : file.get("rules").items()) {
       Rule rule = rule(each);
-      if (rules.stream().anyMatch(other -> other.query().equals(rule.query()) && other.settings().equals(rule.settings()))) {
+      if (rules.stream()
+          .anyMatch(
+              other ->
+                  other.query().equals(rule.query()) && other.settings().equals(rule.settings()))) {
         throw each.wrong("an earlier rule is the same");
       }
       rules.add(rule);
@@ -88,7 +91,14 @@ public final class Manifest {
 
   /** A token or password that the file leaves out is kept. */
   private ObjectNode destination(Setting given) throws IOException {
-    given.withOnly("kind", "url", "bearer_token", "basic_user", "basic_password", "ca_file", "allow_plain_http");
+    given.withOnly(
+        "kind",
+        "url",
+        "bearer_token",
+        "basic_user",
+        "basic_password",
+        "ca_file",
+        "allow_plain_http");
     Setting url = given.get("url");
     Setting token = given.get("bearer_token");
     boolean dropsSecret = token.json().asText().equals("none");
@@ -115,7 +125,8 @@ public final class Manifest {
   /** Neither name is shown in a message, since somebody may have put the secret in its place. */
   private String secret(Setting given) {
     if (!given.json().isObject() || given.withOnly("env", "file").json().size() != 1) {
-      throw given.wrong("write {env: VARIABLE} or {file: PATH}, which keeps the secret out of this file");
+      throw given.wrong(
+          "write {env: VARIABLE} or {file: PATH}, which keeps the secret out of this file");
     }
     String secret;
     try {
@@ -139,7 +150,9 @@ public final class Manifest {
     List<String> conditions =
         on.json().isTextual()
             ? List.of(on.text())
-            : on.isGiven() ? on.items().stream().map(Setting::text).toList() : List.of("keys", "degraded");
+            : on.isGiven()
+                ? on.items().stream().map(Setting::text).toList()
+                : List.of("keys", "degraded");
     if (conditions.isEmpty() || !List.of("keys", "degraded").containsAll(conditions)) {
       throw on.wrong("expected keys, degraded or [keys, degraded]");
     }
@@ -157,7 +170,8 @@ public final class Manifest {
 
   private static int epochs(Setting given, String absent) {
     try {
-      long ms = new Durations().convert(given.isGiven() ? given.json().asText() : absent).toMillis();
+      long ms =
+          new Durations().convert(given.isGiven() ? given.json().asText() : absent).toMillis();
       return Math.toIntExact(Math.ceilDiv(ms, Epochs.LENGTH_MS));
     } catch (TypeConversionException | ArithmeticException e) {
       throw given.wrong("expected a duration such as 30s, 5m or 2h");

@@ -115,7 +115,8 @@ public final class Report {
    */
   public int print(boolean withKinds) {
     output.table(json, rows, COLUMNS.subList(withKinds ? 0 : 1, COLUMNS.size()));
-    boolean differs = rows.valueStream().anyMatch(row -> !row.path("action").asText().equals("keep"));
+    boolean differs =
+        rows.valueStream().anyMatch(row -> !row.path("action").asText().equals("keep"));
     return dryRun && differs ? ExitCodes.ATTENTION : exitCode;
   }
 }

@@ -59,7 +59,8 @@ public final class RuleChanges {
    * @param pruned the names of those that will be cancelled
    * @param idOf finds a standing query that is in no file
    */
-  public void findQueries(Map<String, QueryRequest> wanted, Set<String> pruned, UnaryOperator<String> idOf) {
+  public void findQueries(
+      Map<String, QueryRequest> wanted, Set<String> pruned, UnaryOperator<String> idOf) {
     wantedQueries = wanted;
     if (!manifest.rules.isEmpty()) {
       for (JsonNode each : client.call(Request.get(DESTINATIONS)).path("destinations")) {
@@ -67,7 +68,8 @@ public final class RuleChanges {
       }
     }
     for (Rule rule : manifest.rules) {
-      if (!kinds.containsKey(rule.destination()) && !manifest.destinations.containsKey(rule.destination())) {
+      if (!kinds.containsKey(rule.destination())
+          && !manifest.destinations.containsKey(rule.destination())) {
         throw rule.source().get("to").wrong("no destination, saved or in the files, has this name");
       } else if (pruned.contains(rule.query())) {
         throw rule.source().wrong(rule.query() + " is in no file, so --prune would cancel it");
@@ -104,7 +106,11 @@ public final class RuleChanges {
     row.action(action);
     if (action.equals("replace")) {
       row.detail(
-          change.path("changes").valueStream().map(JsonNode::asText).collect(Collectors.joining(", ", "changes its ", "")));
+          change
+              .path("changes")
+              .valueStream()
+              .map(JsonNode::asText)
+              .collect(Collectors.joining(", ", "changes its ", "")));
     }
     if (!report.isDryRun() && !action.equals("keep")) {
       report.note(action + " destination " + name);
@@ -114,7 +120,8 @@ public final class RuleChanges {
   }
 
   /** A rule of the files, and the standing ones that it is, or takes the place of. */
-  private record Match(Rule rule, @Nullable String query, @Nullable JsonNode same, List<JsonNode> stale) {}
+  private record Match(
+      Rule rule, @Nullable String query, @Nullable JsonNode same, List<JsonNode> stale) {}
 
   public void save(boolean prune) {
     if (!manifest.hasRules) {
@@ -124,13 +131,28 @@ public final class RuleChanges {
     List<Match> matches = new ArrayList<>();
     for (Rule rule : manifest.rules) {
       String query = queryIds.getOrDefault(rule.query(), Optional.empty()).orElse(null);
-      List<JsonNode> same = take(left, query, saved -> rule.settings().propertyStream().allMatch(field -> field.getValue().equals(saved.path(field.getKey()))));
-      matches.add(new Match(rule, query, same.isEmpty() ? null : same.getFirst(), new ArrayList<>()));
+      List<JsonNode> same =
+          take(
+              left,
+              query,
+              saved ->
+                  rule.settings()
+                      .propertyStream()
+                      .allMatch(field -> field.getValue().equals(saved.path(field.getKey()))));
+      matches.add(
+          new Match(rule, query, same.isEmpty() ? null : same.getFirst(), new ArrayList<>()));
     }
     for (boolean isNew : new boolean[] {true, false}) {
       for (Match match : matches) {
         if ((match.same() == null) == isNew) {
-          match.stale().addAll(take(left, match.query(), saved -> saved.path("destination").asText().equals(match.rule().destination())));
+          match
+              .stale()
+              .addAll(
+                  take(
+                      left,
+                      match.query(),
+                      saved ->
+                          saved.path("destination").asText().equals(match.rule().destination())));
         }
       }
     }
@@ -147,8 +169,13 @@ public final class RuleChanges {
     }
   }
 
-  private static List<JsonNode> take(List<JsonNode> rules, @Nullable String query, Predicate<JsonNode> test) {
-    List<JsonNode> taken = rules.stream().filter(rule -> rule.path("query").asText().equals(query)).filter(test).toList();
+  private static List<JsonNode> take(
+      List<JsonNode> rules, @Nullable String query, Predicate<JsonNode> test) {
+    List<JsonNode> taken =
+        rules.stream()
+            .filter(rule -> rule.path("query").asText().equals(query))
+            .filter(test)
+            .toList();
     rules.removeAll(taken);
     return taken;
   }
@@ -167,18 +194,26 @@ public final class RuleChanges {
       row.action("skip");
       row.detail("its query or its destination was refused");
     } else if (!isKept) {
-      row.detail(match.stale().isEmpty() ? null : "restarts " + String.join(", ", idsOf(match.stale())));
-      row.attempt(report.isDryRun() ? () -> requireRoutes(match) : () -> add(match, pruned, row, endings));
+      row.detail(
+          match.stale().isEmpty() ? null : "restarts " + String.join(", ", idsOf(match.stale())));
+      row.attempt(
+          report.isDryRun() ? () -> requireRoutes(match) : () -> add(match, pruned, row, endings));
     }
   }
 
-  private void add(Match match, List<JsonNode> pruned, Report.Row row, Map<Report.Row, Runnable> endings) {
+  private void add(
+      Match match, List<JsonNode> pruned, Report.Row row, Map<Report.Row, Runnable> endings) {
     JsonNode query = client.query(requireNonNull(match.query())).json();
-    Handover handover = new Handover(client, QueryJson.parse(query.path("query")), query.path("from_epoch").asLong());
+    Handover handover =
+        new Handover(
+            client, QueryJson.parse(query.path("query")), query.path("from_epoch").asLong());
     ObjectNode body = match.rule().settings().deepCopy().put("query", match.query());
     List<JsonNode> old = new ArrayList<>(match.stale());
     pruned.stream()
-        .filter(rule -> rule.path("query").equals(body.path("query")) || rule.path("destination").equals(body.path("destination")))
+        .filter(
+            rule ->
+                rule.path("query").equals(body.path("query"))
+                    || rule.path("destination").equals(body.path("destination")))
         .forEach(old::add);
     if (!match.stale().isEmpty()) {
       body.set("succeeds", match.stale().getFirst().path("id"));
@@ -204,9 +239,12 @@ public final class RuleChanges {
             action.objectionsTo(
                 query != null
                     ? query
-                    : QueryRequest.of(QueryJson.parse(client.query(requireNonNull(match.query())).json().path("query"))));
+                    : QueryRequest.of(
+                        QueryJson.parse(
+                            client.query(requireNonNull(match.query())).json().path("query"))));
         if (!objections.isEmpty()) {
-          throw new CommandException("it could get no routes, since " + String.join(", and ", objections));
+          throw new CommandException(
+              "it could get no routes, since " + String.join(", and ", objections));
         }
       }
     }

@@ -32,7 +32,8 @@ record Setting(Path file, String place, JsonNode json) {
     try {
       return new Setting(file, "", YAML.readTree(TextFiles.read(file)));
     } catch (JacksonException e) {
-      String line = e.getLocation() == null ? "" : "near line " + e.getLocation().getLineNr() + ", ";
+      String line =
+          e.getLocation() == null ? "" : "near line " + e.getLocation().getLineNr() + ", ";
       String cause =
           e.getOriginalMessage().startsWith("Duplicate field")
               ? "a name is given twice"

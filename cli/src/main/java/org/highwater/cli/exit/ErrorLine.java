@@ -1,6 +1,5 @@
 package org.highwater.cli.exit;
 
-import org.highwater.coordinator.sheet.BadFileException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import org.highwater.coordinator.sheet.BadFileException;
 import org.highwater.traffic.TraceException;
 import org.highwater.wire.config.ConfigException;
 import picocli.CommandLine;

@@ -1,7 +1,5 @@
 package org.highwater.cli.names;
 
-import org.highwater.coordinator.sheet.ListSheet;
-import org.highwater.cli.input.TextFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -10,15 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.highwater.cli.input.TextFiles;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
-import org.highwater.core.json.Prefixes;
-import org.highwater.core.list.PrefixList;
-import org.highwater.core.query.Prefix;
+import org.highwater.coordinator.sheet.ListSheet;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

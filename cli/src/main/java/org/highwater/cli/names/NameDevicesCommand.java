@@ -1,7 +1,5 @@
 package org.highwater.cli.names;
 
-import org.highwater.coordinator.sheet.NamesCsv;
-import org.highwater.cli.input.TextFiles;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -10,12 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.input.TextFiles;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
+import org.highwater.coordinator.sheet.NamesCsv;
 import org.highwater.core.answer.DeviceSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +49,9 @@ public final class NameDevicesCommand extends RemoteCommand {
         file == null
             ? names
             : new NamesCsv(
-TextFiles.open(file), Integer.MAX_VALUE, "a switch's id",
+                    TextFiles.open(file),
+                    Integer.MAX_VALUE,
+                    "a switch's id",
                     text -> Optional.of(text).filter(id -> id.matches("[0-9]+")))
                 .names(DeviceSet.ID_LIMIT);
     ObjectNode body = object();

@@ -1,30 +1,23 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.apply.Manifest;
-import org.highwater.cli.apply.Report;
-import org.highwater.cli.apply.ListChanges;
-import org.highwater.cli.apply.RuleChanges;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.highwater.cli.exit.CommandException;
-import org.highwater.cli.print.Column;
+import org.highwater.cli.apply.ListChanges;
+import org.highwater.cli.apply.Manifest;
+import org.highwater.cli.apply.Report;
+import org.highwater.cli.apply.RuleChanges;
 import org.highwater.cli.print.Output;
-import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
-import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.QueryRequest;
@@ -81,7 +74,8 @@ final class ApplyCommand extends RemoteCommand {
     JsonNode caller = client.call(Request.get("/v1/me"));
     String owner = caller.path("owner").asText();
     Map<String, List<JsonNode>> standing = standingByName(client, owner);
-    Set<String> pruned = new TreeSet<>(prune && !queryFiles.isEmpty() ? standing.keySet() : Set.of());
+    Set<String> pruned =
+        new TreeSet<>(prune && !queryFiles.isEmpty() ? standing.keySet() : Set.of());
     pruned.removeAll(wanted.keySet());
     Report report = new Report(output, dryRun);
     ListChanges lists = new ListChanges(client, owner, manifest, report);
@@ -115,13 +109,19 @@ final class ApplyCommand extends RemoteCommand {
     pruned.forEach(changeQuery);
     if (prune) {
       standing.keySet().removeIf(name -> !wanted.containsKey(name) && !pruned.contains(name));
-      lists.prune(wanted.values(), standing.values().stream().flatMap(List::stream).map(query -> query.path("id").asText()).toList());
+      lists.prune(
+          wanted.values(),
+          standing.values().stream()
+              .flatMap(List::stream)
+              .map(query -> query.path("id").asText())
+              .toList());
     }
     return report.print(queryFiles.size() < files.size());
   }
 
   /** All files are read and checked before anything changes. */
-  private static Map<String, QueryRequest> read(List<Path> files, DeviceNames names) throws IOException {
+  private static Map<String, QueryRequest> read(List<Path> files, DeviceNames names)
+      throws IOException {
     Map<String, QueryRequest> wanted = new LinkedHashMap<>();
     for (Path file : files) {
       for (QueryRequest query : QuerySources.read(file, names)) {

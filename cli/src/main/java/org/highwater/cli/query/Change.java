@@ -1,14 +1,13 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.apply.Handover;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import org.highwater.cli.apply.Handover;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.ProblemException;
@@ -16,9 +15,7 @@ import org.highwater.client.Request;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
-import org.highwater.core.query.Threshold;
 import org.highwater.core.route.RouteAction;
-import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -183,7 +183,8 @@ final class Dispatcher {
     if (endpoint.role() == null) {
       return endpoint.path().equals(SignOn.PATH) ? SignOn.MAX_BYTES : MAX_BYTES_WITHOUT_TOKEN;
     }
-    if ((endpoint.path().equals(Endpoints.LIST) && endpoint.method().equals(HttpMethod.PUT)) || endpoint.path().equals(Endpoints.EXPLAIN_LIST)) {
+    if ((endpoint.path().equals(Endpoints.LIST) && endpoint.method().equals(HttpMethod.PUT))
+        || endpoint.path().equals(Endpoints.EXPLAIN_LIST)) {
       return PrefixLists.MAX_BYTES;
     }
     if (endpoint.path().equals(Endpoints.BATCH)) {

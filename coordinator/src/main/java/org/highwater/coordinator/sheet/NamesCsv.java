@@ -46,7 +46,8 @@ public final class NamesCsv {
    * @param what a thing is, for messages
    * @param usualForm of a thing's text; empty if that is not valid
    */
-  public NamesCsv(TextFile file, int mostCells, String what, Function<String, Optional<String>> usualForm) {
+  public NamesCsv(
+      TextFile file, int mostCells, String what, Function<String, Optional<String>> usualForm) {
     this.what = what;
     this.usualForm = usualForm;
     Predicate<String> isThing = cell -> usualForm.apply(cell).isPresent();

@@ -66,10 +66,14 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
     String mistake = null;
     List<String> separators = isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t");
     String marks = String.join("", separators);
-    if (table.lines().count() + table.chars().filter(each -> marks.indexOf(each) >= 0).count() > mostCells) {
+    if (table.lines().count() + table.chars().filter(each -> marks.indexOf(each) >= 0).count()
+        > mostCells) {
       throw malformed(
           file,
-          String.format(Locale.ROOT, "it has over %,d cells: delete the columns and rows that are not needed", mostCells));
+          String.format(
+              Locale.ROOT,
+              "it has over %,d cells: delete the columns and rows that are not needed",
+              mostCells));
     }
     for (String separator : separators) {
       try {

@@ -18,8 +18,17 @@ class ListUploadsTest extends TwoNodes {
     assertThat(put(FILE).status()).isEqualTo(201);
     Response again =
         put(
-            "\uFEFFCustomers;;;\r\n;;;\r\nPrefix;Customer;Limit (Gbps);Note\r\n10.0.0.0/8;Acme, Inc.;2,5;big\r\n"
-                + "11.0.0.0/8 ;Zoë;;\r\n12.0.0.0/8;Old;;\r\n;;;\r\n");
+            "\uFEFF"
+                + """
+            Customers;;;
+            ;;;
+            Prefix;Customer;Limit (Gbps);Note
+            10.0.0.0/8;Acme, Inc.;2,5;big
+            11.0.0.0/8 ;Zoë;;
+            12.0.0.0/8;Old;;
+            ;;;
+            """
+                    .replace("\n", "\r\n"));
     assertThat(again.number("version")).isEqualTo(1);
     assertThat(again.json().at("/notes/0").asText()).startsWith("Column 4 is left out (line 4:");
     assertThat(b.get(LIST).json().at("/columns/limit/Acme, Inc.").asText()).isEqualTo("2.5 Gbps");
@@ -45,7 +54,8 @@ class ListUploadsTest extends TwoNodes {
     put(FILE);
     String ana = a.issue("\"owner\": \"ana\", \"role\": \"operator\"").text("token");
     assertThat(explain(ana, "10.0.0.0/8,mine").status()).isEqualTo(403);
-    String query = "SELECT dst_ip@customers HAVING bytes > dst_ip@customers.limit ELSE 10 Gbps WITHIN 20%";
+    String query =
+        "SELECT dst_ip@customers HAVING bytes > dst_ip@customers.limit ELSE 10 Gbps WITHIN 20%";
     String id = a.send(ADMIN, "POST", "/v1/queries", "{\"text\": \"" + query + "\"}").text("id");
     assertThat(explain(ADMIN, "10.0.0.0/8,acme").text("detail")).contains("would break " + id);
   }
@@ -56,7 +66,8 @@ class ListUploadsTest extends TwoNodes {
         .isEqualTo("file: line 5: \"10.0.0.300/8\" is not an address or prefix");
     assertThat(put("").text("detail")).contains("no entries");
     assertThat(put("a\n".repeat(2_000_000)).text("detail")).contains("over 1,100,000 cells");
-    assertThat(put("::1" + ",a".repeat(300)).text("detail")).contains("line 1: it has over 256 columns");
+    assertThat(put("::1" + ",a".repeat(300)).text("detail"))
+        .contains("line 1: it has over 256 columns");
     assertThat(put("::1," + "a".repeat(9_000)).text("detail")).contains("line 1: a cell has over");
     assertThat(b.get(LIST).status()).isEqualTo(404);
   }

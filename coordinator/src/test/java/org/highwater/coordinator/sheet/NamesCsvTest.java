@@ -219,6 +219,10 @@ class NamesCsvTest {
 
   private NamesCsv open(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("list.csv"), text);
-    return new NamesCsv(TextFile.decode("list.csv", Files.readAllBytes(file)), 10_000, "a prefix", prefix -> Prefixes.parse(prefix).map(Prefix::toString));
+    return new NamesCsv(
+        TextFile.decode("list.csv", Files.readAllBytes(file)),
+        10_000,
+        "a prefix",
+        prefix -> Prefixes.parse(prefix).map(Prefix::toString));
   }
 }

@@ -67,13 +67,14 @@ final class Browser implements AutoCloseable {
     driver.switchTo().window(first);
   }
 
-  /** Clicks a button that saves a CSV file into this empty directory, and returns its lines. */
+  /** Clicks a button that saves a file into this empty directory, and returns its lines. */
   List<String> download(String label, Path directory) throws IOException {
     driver.executeCdpCommand(
         "Browser.setDownloadBehavior",
         Map.of("behavior", "allow", "downloadPath", directory.toString()));
     clickButton(label);
-    Supplier<String[]> saved = () -> directory.toFile().list((in, name) -> name.endsWith(".csv"));
+    Supplier<String[]> saved =
+        () -> directory.toFile().list((in, name) -> name.matches("[^.].*\\.(csv|html)"));
     await(
         "a file",
         () -> saved.get().length == 1 && directory.resolve(saved.get()[0]).toFile().length() > 0);
@@ -134,6 +135,19 @@ final class Browser implements AutoCloseable {
             driver
                 .findElement(By.cssSelector(selector))
                 .sendKeys(Keys.chord(Keys.CONTROL, "a"), text));
+  }
+
+  void chooseFile(Path file) {
+    act(
+        "a field for a file",
+        () -> driver.findElement(By.cssSelector("[type=file]")).sendKeys(file.toString()));
+  }
+
+  /** Takes these steps with the page laid out as for a printer. */
+  void asPrinted(Runnable steps) {
+    driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", "print"));
+    steps.run();
+    driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", ""));
   }
 
   /** Wherever the focus is. */

@@ -222,10 +222,32 @@ class ConsoleIT extends ConsoleLab {
         .hasSize(5)
         .allMatch(text -> text.contains("WHERE dst_ip IN (" + VICTIM + ")"));
 
+    // A row opens in turn: here the first source network, down to its addresses.
+    browser.click(".follow-ups section:nth-child(4) .breakdown button");
+    browser.awaitText(".follow-ups h2", "By source address");
+    browser.await("their answers", () -> browser.texts(".follow-ups .badges").size() == 5);
+    String network = browser.texts("h1").getFirst();
+    assertThat(browser.texts(".follow-ups footer code"))
+        .hasSize(5)
+        .allMatch(text -> text.contains(VICTIM) && text.contains(network));
+    List<String> nested = browser.texts(".follow-ups a");
+    browser.screenshotsAtBothWidths("follow-up-of-a-row");
+    browser.go("queries");
+    browser.awaitText(".queries", "where it enters");
+    browser.go("queries?order=newest");
+    browser.await(
+        "other queries first",
+        () -> !browser.texts(".queries [data-row]").getFirst().contains(": q-"));
+    browser.run("history.go(-3)");
+    browser.awaitText("h1", VICTIM);
+
     browser.clickButton("Cancel the follow-ups");
     browser.awaitText("dialog", "They have no alert rules");
     browser.clickButton("Cancel the follow-ups");
     browser.await("them to be cancelled", () -> followUps().isEmpty());
+    browser.await(
+        "those of the row too",
+        () -> nested.stream().allMatch(id -> client.query(id).json().has("last_epoch")));
     browser.open(browser.url());
     browser.awaitText(".follow-ups", "Not running");
     assertThat(followUps()).isEmpty();

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.highwater.client.Request;
 import org.highwater.system.operators.BgpSpeaker;
 import org.highwater.system.operators.Mitigate;
@@ -65,12 +68,13 @@ class ConsoleRoutesIT extends ConsoleLab {
               browser.run(
                   """
                   const peak = { value: 5e9, lower: 4e9, upper: 6e9, unit: 'bps' };
-                  return import('./pages/incident/report.js').then(({ peakOf }) => peakOf({ peak, missing_switches: 2 }));
+                  return import('./pages/incident/figures.js').then(({ peakOf }) => peakOf({ peak, missing_switches: 2 }));
                   """))
           .asString()
           .matches("≥.4.Gbps");
       assertThat(browser.texts(".figure.warn").getFirst()).contains("≥");
       browser.screenshotsAtBothWidths("unconfirmed");
+      theCustomersReportHasTheFactsAndNothingInternal(directory);
       cluster.resume(cluster.switchProcesses().getLast().name());
     }
   }
@@ -101,8 +105,34 @@ class ConsoleRoutesIT extends ConsoleLab {
           return new Response(last, reply);
         };
         """);
-    browser.go("incidents?target=" + VICTIM);
-    browser.click(".incident");
+    browser.click(".firing .to-incident");
+  }
+
+  private void theCustomersReportHasTheFactsAndNothingInternal(Path directory) throws IOException {
+    browser.asPrinted(
+        () -> {
+          assertThat(browser.run("return document.querySelector('.top').offsetHeight"))
+              .isEqualTo(0L);
+          browser.screenshot("incident-printed");
+        });
+    browser.click("a[href*=customer]");
+    browser.awaitText(".document", "Protocols");
+    browser.screenshotsAtBothWidths("customer-report");
+    browser.clickButton("Copy");
+    browser.awaitText("button", "Copied");
+    Path downloads = Files.createDirectory(directory.resolve("downloads"));
+    assertThat(String.join("\n", browser.download("Save as a file", downloads)))
+        .contains(VICTIM, "<rect", "was announced from", "may have been higher", ".document h1")
+        .doesNotContain("desk", "admin", "bgp", "q-", "switch", "<script", "href", "src=");
+    try (Stream<Path> saved = Files.list(downloads)) {
+      String url = saved.findFirst().orElseThrow().toUri().toString();
+      browser.inAnotherTab(
+          () -> {
+            browser.open(url);
+            browser.awaitText("h1", "Incident report: " + VICTIM);
+            browser.screenshot("customer-report-saved");
+          });
+    }
   }
 
   /** The page has yet to read the news, so only the coordinator can refuse the click. */

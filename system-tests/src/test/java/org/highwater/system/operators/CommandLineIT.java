@@ -1,6 +1,5 @@
 package org.highwater.system.operators;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -113,7 +112,8 @@ class CommandLineIT {
   @Test
   void applyKeepsListsDestinationsAndRulesAndShowsNoSecret() throws IOException {
     String git = tokenOf("git", "--role administrator --unlimited");
-    Path list = Files.writeString(directory.resolve("peers.csv"), "prefix;peer\r\n0.0.0.0/0;all\r\n");
+    Path list =
+        Files.writeString(directory.resolve("peers.csv"), "prefix;peer\r\n0.0.0.0/0;all\r\n");
     Path secret = Files.writeString(directory.resolve("pager.token"), "s3cret-1\n");
     Path queries =
         Files.writeString(
@@ -129,7 +129,12 @@ class CommandLineIT {
         """;
     Path file = Files.writeString(directory.resolve("git.yaml"), settings);
     Object[] files = {git, "-f", queries, file};
-    List<String> added = List.of("list,peers,add", "destination,pager,add", "query,by-peer,add", "rule,by-peer to pager,add");
+    List<String> added =
+        List.of(
+            "list,peers,add",
+            "destination,pager,add",
+            "query,by-peer,add",
+            "rule,by-peer to pager,add");
     assertThat(foretoldAndApplied("", files)).contains(added);
     run("query apply --prune --dry-run", files).ok();
 
@@ -138,21 +143,28 @@ class CommandLineIT {
     Files.writeString(file, settings.replace("degraded", "degraded, hold_down: 5m"));
     assertThat(foretoldAndApplied("", files))
         .contains("1 relabelled", "changes its credential", "query,by-peer,keep", "pager,replace");
-    assertThat(standingRulesOf("git")).singleElement().satisfies(rule -> assertThat(rule.path("hold_down_epochs").asInt()).isEqualTo(60));
+    assertThat(standingRulesOf("git"))
+        .singleElement()
+        .satisfies(rule -> assertThat(rule.path("hold_down_epochs").asInt()).isEqualTo(60));
 
     // Kinds that the files leave out are not pruned, and a secret that they leave out is kept.
     run("query apply --prune --dry-run", git, "-f", queries).ok();
-    Files.writeString(file, "destinations: {pager: {kind: webhook, url: 'http://127.0.0.1:1/REDACTED'}}");
+    Files.writeString(
+        file, "destinations: {pager: {kind: webhook, url: 'http://127.0.0.1:1/REDACTED'}}");
     run("query apply --prune --dry-run", git, "-f", file).ok();
     Files.writeString(file, "rules: [{query: by-peer, to: pagre}]\nlists: {}");
-    assertThat(run("query apply --prune", files).exits(ExitCodes.MALFORMED).err()).contains("rules[1].to");
+    assertThat(run("query apply --prune", files).exits(ExitCodes.MALFORMED).err())
+        .contains("rules[1].to");
 
     Files.writeString(file, "rules: []\nlists: {}\ndestinations: {}");
-    assertThat(foretoldAndApplied(" --prune", files)).contains("pager,remove", "list,peers,refused");
+    assertThat(foretoldAndApplied(" --prune", files))
+        .contains("pager,remove", "list,peers,refused");
     assertThat(standingRulesOf("git")).isEmpty();
     Files.writeString(queries, "");
-    assertThat(foretoldAndApplied(" --prune", files)).contains("by-peer,cancel", "list,peers,remove");
-    assertThat(run("alert destination list --csv").ok().out()).containsPattern("pager,webhook,[^,]*,true");
+    assertThat(foretoldAndApplied(" --prune", files))
+        .contains("by-peer,cancel", "list,peers,remove");
+    assertThat(run("alert destination list --csv").ok().out())
+        .containsPattern("pager,webhook,[^,]*,true");
   }
 
   /** Returns the report, once it has seen that a dry run named the same actions. */
@@ -160,13 +172,17 @@ class CommandLineIT {
     Run dry = run("query apply --csv --dry-run" + options, files).exits(ExitCodes.ATTENTION);
     Run real = run("query apply --csv" + options, files);
     String idAndDetail = "(?m)^((?:[^,\n]*,){3}).*";
-    assertThat(real.out().replaceAll(idAndDetail, "$1")).isEqualTo(dry.out().replaceAll(idAndDetail, "$1"));
+    assertThat(real.out().replaceAll(idAndDetail, "$1"))
+        .isEqualTo(dry.out().replaceAll(idAndDetail, "$1"));
     assertThat(dry.out() + dry.err() + real.out() + real.err()).doesNotContain("s3cret");
     return real.out();
   }
 
   private static List<JsonNode> standingRulesOf(String owner) {
-    return run("alert list --json").json().path("rules").valueStream()
+    return run("alert list --json")
+        .json()
+        .path("rules")
+        .valueStream()
         .filter(rule -> rule.path("owner").asText().equals(owner))
         .filter(rule -> rule.path("state").asText().equals("standing"))
         .toList();

@@ -1,12 +1,12 @@
 package org.highwater.coordinator.api.endpoint;
 
-import java.util.Optional;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -61,7 +61,10 @@ final class AlertDestinations {
     ObjectNode json = Json.object().put("name", next.getName());
     ArrayNode changes = json.putArray("changes");
     for (var setting : SETTINGS) {
-      if (saved.map(setting.getValue()).filter(was -> !was.equals(setting.getValue().apply(next))).isPresent()) {
+      if (saved
+          .map(setting.getValue())
+          .filter(was -> !was.equals(setting.getValue().apply(next)))
+          .isPresent()) {
         changes.add(setting.getKey());
       }
     }

@@ -92,7 +92,8 @@ public final class Endpoints {
         new Endpoint(DELETE, "/v1/alerts/rules/{id}", OPERATOR, alerts::removeRule),
         new Endpoint(GET, "/v1/alerts/destinations", VIEWER, destinations::list),
         new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::put),
-        new Endpoint(POST, "/v1/alerts/destinations/{name}/explain", ADMINISTRATOR, destinations::explain),
+        new Endpoint(
+            POST, "/v1/alerts/destinations/{name}/explain", ADMINISTRATOR, destinations::explain),
         new Endpoint(DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::remove),
         new Endpoint(GET, "/v1/incidents", VIEWER, incidents::list),
         new Endpoint(GET, "/v1/incidents/{id}", VIEWER, incidents::show),

@@ -1,13 +1,9 @@
 package org.highwater.coordinator.api.endpoint;
 
-import org.highwater.coordinator.sheet.BadFileException;
-import org.highwater.coordinator.sheet.ListSheet;
-import org.highwater.coordinator.sheet.TextFile;
-import org.highwater.coordinator.api.call.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,8 +14,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.sheet.BadFileException;
+import org.highwater.coordinator.sheet.ListSheet;
+import org.highwater.coordinator.sheet.TextFile;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.ColumnValues;
@@ -87,7 +87,8 @@ record ListBody(PrefixList content, List<String> unknownLabels, List<String> not
             .filter(label -> !labels.contains(label))
             .distinct()
             .limit(UNKNOWN_LABELS_SHOWN)
-            .toList(), notes);
+            .toList(),
+        notes);
   }
 
   private static void readColumns(JsonParser json, Map<String, Map<String, ColumnValue>> columns)

@@ -36,11 +36,14 @@ final class ListDifference {
           }
         });
     Map<List<String>, ColumnValue> values = valuesOf(before);
-    valuesOf(next).forEach((cell, value) -> values.merge(cell, value, (a, b) -> a.equals(b) ? null : b));
+    valuesOf(next)
+        .forEach((cell, value) -> values.merge(cell, value, (a, b) -> a.equals(b) ? null : b));
     next.columnNames().forEach(difference.json.putArray("column_names")::add);
     return difference
         .json
-        .put("action", saved.isEmpty() ? "add" : before.encoded().equals(next.encoded()) ? "keep" : "replace")
+        .put(
+            "action",
+            saved.isEmpty() ? "add" : before.encoded().equals(next.encoded()) ? "keep" : "replace")
         .put("prefixes", next.size())
         .put("labels", next.labelCount())
         .put("changed_values", values.size());

@@ -140,7 +140,7 @@ public final class PrefixLists {
           String.format(
               Locale.ROOT,
               "It takes %,d bytes when compressed, and a list may take %,d. Shorten the labels.",
-bytes,
+              bytes,
               ListLimits.MAX_BYTES));
     }
     backend.catchUp();

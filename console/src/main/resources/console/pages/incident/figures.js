@@ -1,0 +1,9 @@
+// An incident's rates in words.
+import { scaled } from '../../format.js';
+
+export const rate = (value, unit) => (unit === 'distinct' ? `${scaled(value)} distinct` : scaled(value, unit));
+
+export const intervalOf = ({ lower, upper, unit }) => (upper === null ? `at least ${rate(lower, unit)}` : lower === upper ? 'exact' : `${rate(lower, unit)} to ${rate(upper, unit)}`);
+
+/** A peak is only a floor if it counts a part of the target, or of the switches. */
+export const peakOf = ({ peak, missing_switches: missing }) => (peak.upper === null || missing ? `≥ ${rate(peak.lower, peak.unit)}` : rate(peak.value, peak.unit));
