@@ -110,6 +110,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [S-12](S-12-progress-too-long.md). A switch's progress could be longer than a coordinator reads
 - [S-13](S-13-burst-degrades-a-quiet-count.md). One late burst degraded a small count that it did not match
 - [S-14](S-14-ipv6-flood-makes-its-switch-late.md). A flood with forged IPv6 addresses made its switch late
+- [S-1701](S-1701-labels-spelt-again-for-every-filter.md). One owner's filter on a long list stalled admission and the switches
 
 ## Reports and the merge
 

@@ -181,7 +181,22 @@ public final class SampledInputs {
                 best,
                 query.epsilon())
             : who(query) + ", which is too few to tell keys at this threshold.";
-    return new Shortage(Budget.ACCURACY, query.epsilon(), Math.min(best, 1), sentence);
+    return new Shortage(
+        Budget.ACCURACY, query.epsilon(), Math.min(best, 1), sentence + lossesWithin(query));
+  }
+
+  /** Unlike a sampling rate, these may pass by themselves. */
+  private String lossesWithin(Query query) {
+    DeviceSet sampled = within(query.filter());
+    long losing =
+        byDevice.entrySet().stream()
+            .filter(each -> sampled.contains(each.getKey()) && each.getValue().lostPackets() > 0)
+            .count();
+    return losing == 0
+        ? ""
+        : " That allows for samples which were lately lost or held up, at "
+            + losing
+            + (losing == 1 ? " switch." : " switches.");
   }
 
   /**

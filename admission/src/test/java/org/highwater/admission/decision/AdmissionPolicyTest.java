@@ -704,6 +704,23 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void aRefusalForSamplesThatWereHeldUpSaysSo() {
+    Query query =
+        query("'key':['dst_ip'],'measure':'packets','epsilon':0.25,'threshold':{'absolute':8e6}");
+    network.carry(device -> network.stats(device, 1_000, 0, 4096));
+    assertThat(network.assess(query)).isInstanceOf(Verdict.Admitted.class);
+
+    InputSampling heldUp = new InputSampling(4096, InputSampling.JUMBO_PACKET_BYTES, 0, 16_000_000);
+    network.carry(
+        device ->
+            device == 2
+                ? network.stats(device, 1_000, 0, new TrafficStats.Input(heldUp, 0, 0, 0))
+                : network.stats(device, 1_000, 0, 4096));
+    assertThat(((Verdict.Refused) network.assess(query)).detail())
+        .contains("too few to tell keys", "lately lost or held up, at 1 switch.");
+  }
+
+  @Test
   void whatSamplesCannotGiveIsOfferedWithoutTheirSwitch() {
     network.carry(device -> network.stats(device, 1_000, 0, device == 2 ? 4096 : 1));
     String sum = "'key':['dst_ip'],'measure':'bytes','epsilon':0.2,'threshold':{'absolute':%s}";

@@ -14,6 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -93,6 +95,9 @@ public final class PrefixList {
   private WeakReference<List<String>> labels = new WeakReference<>(null);
 
   private volatile long @Nullable [] labelDigests;
+
+  /** By label number, a hash of its {@link VisibleText}. Null until a label is first looked up. */
+  private volatile int @Nullable [] visibleHashes;
 
   /** By column, the least value in each unit. Null until it is first needed. */
   private @Nullable NavigableMap<String, List<ColumnValue>> leastValues;
@@ -245,7 +250,7 @@ public final class PrefixList {
     List<String> held = labels.get();
     if (held == null) {
       List<String> texts = new ArrayList<>(labelCount);
-      forEachLabel((label, number) -> texts.add(label));
+      forEachLabel(allNumbers(), (label, number) -> texts.add(label));
       held = List.copyOf(texts);
       labels = new WeakReference<>(held);
     }
@@ -255,14 +260,13 @@ public final class PrefixList {
   /** The numbers of those of these labels that the list has. */
   public Map<String, Integer> numbersOf(Set<String> wanted) {
     Map<String, Integer> numbers = new HashMap<>();
-    if (!wanted.isEmpty()) {
-      forEachLabel(
-          (label, number) -> {
-            if (wanted.contains(label)) {
-              numbers.put(label, number);
-            }
-          });
-    }
+    forEachLabel(
+        mayLookLike(wanted),
+        (label, number) -> {
+          if (wanted.contains(label)) {
+            numbers.put(label, number);
+          }
+        });
     return numbers;
   }
 
@@ -276,21 +280,57 @@ public final class PrefixList {
     written.stream()
         .filter(label -> !exact.contains(label))
         .forEach(label -> alike.put(VisibleText.of(label), new ArrayList<>()));
-    if (!alike.isEmpty()) {
-      forEachLabel(
-          (label, _) -> {
-            List<String> found = alike.get(VisibleText.of(label));
-            if (found != null) {
-              found.add(label);
-            }
-          });
-    }
+    forEachLabel(
+        mayLookLike(written.stream().filter(label -> !exact.contains(label)).toList()),
+        (label, _) -> {
+          List<String> found = alike.get(VisibleText.of(label));
+          if (found != null) {
+            found.add(label);
+          }
+        });
     Map<String, List<String>> spellings = new HashMap<>();
     for (String label : written) {
       List<String> found = alike.getOrDefault(VisibleText.of(label), List.of());
       spellings.put(label, exact.contains(label) || found.isEmpty() ? List.of(label) : found);
     }
     return spellings;
+  }
+
+  /** The numbers of all labels that look like one of these, and by chance of a few others. */
+  private BitSet mayLookLike(Collection<String> texts) {
+    BitSet numbers = new BitSet();
+    if (texts.isEmpty()) {
+      return numbers;
+    }
+    int[] wanted = texts.stream().mapToInt(PrefixList::visibleHash).sorted().toArray();
+    int[] hashes = visibleHashes();
+    for (int number = 1; number <= labelCount; number++) {
+      if (Arrays.binarySearch(wanted, hashes[number]) >= 0) {
+        numbers.set(number);
+      }
+    }
+    return numbers;
+  }
+
+  private int[] visibleHashes() {
+    int[] known = visibleHashes;
+    if (known != null) {
+      return known;
+    }
+    int[] hashes = new int[1 + labelCount];
+    forEachLabel(allNumbers(), (label, number) -> hashes[number] = visibleHash(label));
+    visibleHashes = hashes;
+    return hashes;
+  }
+
+  private static int visibleHash(String label) {
+    return VisibleText.of(label).hashCode();
+  }
+
+  private BitSet allNumbers() {
+    BitSet numbers = new BitSet();
+    numbers.set(1, 1 + labelCount);
+    return numbers;
   }
 
   /** All the {@link #spellingsOf} one condition's labels. */
@@ -410,15 +450,20 @@ public final class PrefixList {
     }
   }
 
-  private void forEachLabel(ObjIntConsumer<String> action) {
+  private void forEachLabel(BitSet numbers, ObjIntConsumer<String> action) {
+    if (numbers.isEmpty()) {
+      return;
+    }
     try (DataInputStream section = open(Section.LABELS)) {
       byte[] text = new byte[MAX_LABEL_BYTES];
-      for (int number = 1; number <= labelCount; number++) {
+      for (int number = 1; number < numbers.length(); number++) {
         int shared = section.readUnsignedByte();
         int rest = section.readUnsignedByte();
         require(shared + rest <= text.length);
         section.readFully(text, shared, rest);
-        action.accept(new String(text, 0, shared + rest, UTF_8), number);
+        if (numbers.get(number)) {
+          action.accept(new String(text, 0, shared + rest, UTF_8), number);
+        }
       }
     } catch (IOException e) {
       throw new IllegalArgumentException("a prefix list is damaged", e);

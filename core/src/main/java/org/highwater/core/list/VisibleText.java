@@ -1,23 +1,30 @@
 package org.highwater.core.list;
 
 import java.text.Normalizer;
-import java.util.regex.Pattern;
 
 /** The one spelling of texts that differ only in what cannot be seen. */
 public final class VisibleText {
-  private static final Pattern SPACES = Pattern.compile("\\p{Z}");
+  /** Format characters that stay, since some scripts and emoji are spelt with them. */
+  private static final int NON_JOINER = 0x200C;
 
-  /** Format characters, but for the two joiners that some scripts and emoji are spelt with. */
-  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}&&[^\\x{200C}\\x{200D}]]");
+  private static final int JOINER = 0x200D;
 
   private VisibleText() {}
 
   /** With plain spaces and none at its ends, without format characters, and in NFC. */
   public static String of(String text) {
-    if (text.chars().allMatch(each -> each < 0x80)) {
-      return text.strip();
+    StringBuilder visible = new StringBuilder(text.length());
+    for (int at = 0; at < text.length(); ) {
+      int each = text.codePointAt(at);
+      at += Character.charCount(each);
+      if (Character.isSpaceChar(each)) {
+        visible.append(' ');
+      } else if (Character.getType(each) != Character.FORMAT
+          || each == NON_JOINER
+          || each == JOINER) {
+        visible.appendCodePoint(each);
+      }
     }
-    String spaced = SPACES.matcher(INVISIBLE.matcher(text).replaceAll("")).replaceAll(" ");
-    return Normalizer.normalize(spaced.strip(), Normalizer.Form.NFC);
+    return Normalizer.normalize(visible.toString().strip(), Normalizer.Form.NFC);
   }
 }

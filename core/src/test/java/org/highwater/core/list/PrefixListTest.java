@@ -10,14 +10,48 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PrefixListTest {
+  @Test
+  void aLabelMeansItselfOrElseThoseThatLookLikeIt() {
+    // "Aa" and "BB" have the same hash.
+    PrefixList list = listOf(List.of("Aa", "a b", "a\u00a0b", "caf\u00e9\u200b", "x\u200dy"));
+
+    assertThat(list.labelsMeantBy(List.of("a b"))).containsExactly("a b");
+    assertThat(list.labelsMeantBy(List.of(" a\u2003b")))
+        .containsExactlyInAnyOrder("a b", "a\u00a0b");
+    assertThat(list.labelsMeantBy(List.of("cafe\u0301"))).containsExactly("caf\u00e9\u200b");
+    assertThat(list.labelsMeantBy(List.of("BB", "xy"))).containsExactlyInAnyOrder("BB", "xy");
+    assertThat(list.numbersOf(Set.of("BB", "a\u00a0b"))).isEqualTo(Map.of("a\u00a0b", 3));
+  }
+
+  /** Admission does this for every filter and sample, and a switch for every plan. */
+  @Test
+  @Timeout(20)
+  void lookingForALabelDoesNotSpellAllTheOthersAgain() {
+    PrefixList list =
+        listOf(IntStream.range(0, 20_000).mapToObj(i -> i + "😀".repeat(30)).toList());
+
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(list.numbersOf(list.labelsMeantBy(List.of("lacking " + i)))).isEmpty();
+    }
+  }
+
+  private static PrefixList listOf(List<String> labels) {
+    Map<Prefix, String> entries = new HashMap<>();
+    labels.forEach(label -> entries.put(new Prefix(false, 0, entries.size(), 32), label));
+    return PrefixList.of(entries);
+  }
+
   /** Coordinators keep a minute of versions, and only their encoded size is limited. */
   @Test
   void aListDoesNotKeepItsDecodedLabels() {

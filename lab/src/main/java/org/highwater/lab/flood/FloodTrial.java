@@ -16,8 +16,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.flood.FloodTraffic.Flood;
 import org.highwater.lab.launch.Cluster;
@@ -227,7 +229,7 @@ public final class FloodTrial implements Closeable {
       query
           .putObject("threshold")
           .put("absolute", (long) input.thresholdPps * Epochs.LENGTH_MS / 1_000);
-      String id = client.submit(QueryJson.parse(query)).id();
+      String id = submitOnceNoSampleIsHeldUp(client, QueryJson.parse(query));
       client.call(
           Request.put(
               "/v1/alerts/destinations/trial",
@@ -237,6 +239,27 @@ public final class FloodTrial implements Closeable {
       await(
           "early notices for the rule",
           () -> client.query(id).json().path("gives_early_notices").asBoolean());
+    }
+  }
+
+  /**
+   * All routers are one thread here. If that stands still across a close, admission rightly refuses
+   * the query for as long as it remembers that epoch.
+   */
+  private static String submitOnceNoSampleIsHeldUp(HighwaterClient client, Query query)
+      throws InterruptedException {
+    long untilMs = System.currentTimeMillis() + PATIENCE_MS;
+    while (true) {
+      try {
+        return client.submit(query).id();
+      } catch (ProblemException refusal) {
+        if (!refusal.problem().path("detail").asText().contains("lost or held up")
+            || System.currentTimeMillis() > untilMs) {
+          throw refusal;
+        }
+        System.out.println("asking again: " + refusal.getMessage());
+        Thread.sleep(Epochs.LENGTH_MS);
+      }
     }
   }
 

@@ -27,6 +27,9 @@ final class FloodedTraffic {
   /** These follow the floods, for what is checked afterwards. */
   private static final int CALM_EPOCHS = 60;
 
+  /** More calm ones, so that the traffic outlasts the 45 minutes that any test may take. */
+  private static final int SPARE_EPOCHS = 480;
+
   private enum Shape {
     CALM(1_000),
     SCAN(100_000),
@@ -52,6 +55,10 @@ final class FloodedTraffic {
           boolean flood = epoch < floodEpochs && random.nextInt(switches) == 0;
           Shape shape = Shape.values()[flood ? random.nextInt(1, Shape.values().length) : 0];
           writeEpoch(writer, Epochs.startMs(epoch), shape, random);
+        }
+        Random spare = new Random(id);
+        for (int epoch = 0; epoch < SPARE_EPOCHS; epoch++) {
+          writeEpoch(writer, Epochs.startMs(floodEpochs + CALM_EPOCHS + epoch), Shape.CALM, spare);
         }
       }
     }
