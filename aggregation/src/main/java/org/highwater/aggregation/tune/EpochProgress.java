@@ -3,20 +3,29 @@ package org.highwater.aggregation.tune;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
+import org.jspecify.annotations.Nullable;
 
 /** What some switches have told of one epoch: those of one coordinator, or the whole fleet. */
 final class EpochProgress {
-  private static final Volume NONE = new Volume(0);
+  private static final Volume NONE = new Volume(-1, 0);
   private static final int NUMBERS_PER_VOLUME = 4;
+  private static final int SLOTS_PER_VOLUME = 4;
 
   private final SortedKeys keys = new SortedKeys();
 
   /** By the index of its key. */
   private final List<Volume> volumes = new ArrayList<>();
+
+  /**
+   * A direct-mapped cache for {@link #find}. Measurements' ids are nearly consecutive, so it seldom
+   * misses, where a search mispredicts a branch for each measurement of each switch.
+   */
+  private Volume[] found = {NONE};
 
   /** For each distinct count, the highest levels of two different switches, the higher first. */
   private final Long2ObjectMap<List<SamplingLevel>> levels = new Long2ObjectOpenHashMap<>();
@@ -71,11 +80,35 @@ final class EpochProgress {
     return index < 0 ? NONE : volumes.get(index);
   }
 
+  /** Null unless that volume has been made. The id may be any that a switch has sent. */
+  @Nullable Volume find(Quantity quantity, long measurement) {
+    long key = quantity.key(Math.min(measurement, Quantity.MAX_MEASUREMENT));
+    Volume volume = found[slotOf(quantity, measurement)];
+    if (volume.key == key) {
+      return volume;
+    }
+    int index = keys.indexOf(key);
+    if (index < 0) {
+      return null;
+    }
+    if (found.length < SLOTS_PER_VOLUME * volumes.size()) {
+      found = new Volume[2 * Integer.highestOneBit(SLOTS_PER_VOLUME * volumes.size())];
+      Arrays.fill(found, NONE);
+    }
+    found[slotOf(quantity, measurement)] = volumes.get(index);
+    return volumes.get(index);
+  }
+
+  /** No measurement has both a sum's quantity and a distinct count's. */
+  private int slotOf(Quantity quantity, long measurement) {
+    return (2 * (int) measurement + (quantity == Quantity.PAIRS ? 1 : 0)) & (found.length - 1);
+  }
+
   Volume volume(long key) {
     int index = keys.indexOf(key);
     if (index < 0) {
       index = keys.add(key);
-      volumes.add(index, new Volume(volumes.size()));
+      volumes.add(index, new Volume(key, volumes.size()));
     }
     return volumes.get(index);
   }
@@ -113,8 +146,10 @@ final class EpochProgress {
     levels.values().forEach(sums::addAllLevels);
     for (int i = 0; i < volumes.size(); i++) {
       Volume volume = volumes.get(i);
-      sums.addVolumes(keys.get(i)).addVolumes(volume.device);
-      sums.addVolumes(volume.largest).addVolumes(volume.others);
+      if (volume.largest + volume.others > 0) {
+        sums.addVolumes(keys.get(i)).addVolumes(volume.device);
+        sums.addVolumes(volume.largest).addVolumes(volume.others);
+      }
     }
   }
 }

@@ -21,6 +21,9 @@ enum Quantity {
 
   private static final int COUNT = values().length;
 
+  /** No plan has so high an id, and the key of a higher one would overflow. */
+  static final long MAX_MEASUREMENT = Long.MAX_VALUE / COUNT - 1;
+
   /** Keys rise with the measurement's id. */
   long key(long measurement) {
     return measurement * COUNT + ordinal();

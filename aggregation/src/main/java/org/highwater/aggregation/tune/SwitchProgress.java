@@ -93,7 +93,8 @@ final class SwitchProgress {
     long before = (long) parts[place];
     // Rounded down, so that the parts of an honest switch never pass its statistics message.
     long sum = Volume.plus(before, more);
-    parts[place] = (long) (float) sum > sum ? Math.nextDown((float) sum) : (float) sum;
+    long lostBits = -1L >>> Float.PRECISION >>> Long.numberOfLeadingZeros(sum | 1);
+    parts[place] = (float) (sum & ~lostBits);
     return before;
   }
 

@@ -52,6 +52,9 @@ public final class Tuner implements TrafficSoFar {
     final EpochProgress own = new EpochProgress();
     final Map<String, Progress> peers = new HashMap<>();
 
+    /** The keys of the plan for which {@link #own} last got volumes. */
+    List<Long> openedKeys = List.of();
+
     /** By key, the last forecast of the whole epoch. */
     final Long2DoubleMap forecasts = new Long2DoubleOpenHashMap();
 
@@ -70,10 +73,8 @@ public final class Tuner implements TrafficSoFar {
 
   private final Long2DoubleMap distinctCounts = new Long2DoubleLinkedOpenHashMap();
 
-  /** The keys of those two. */
-  private SortedKeys sumIds = new SortedKeys();
-
-  private SortedKeys distinctIds = new SortedKeys();
+  /** Of the quantities that switches tell of those, rising. A new object means a new plan. */
+  private List<Long> plannedKeys = List.of();
 
   private volatile long mergeCapacity = Long.MAX_VALUE;
   private volatile Map<Integer, String> implausible = Map.of();
@@ -86,16 +87,20 @@ public final class Tuner implements TrafficSoFar {
   public void setPlan(Plan plan) {
     sums.clear();
     distinctCounts.clear();
-    sumIds = new SortedKeys();
-    distinctIds = new SortedKeys();
+    List<Long> keys = new ArrayList<>();
     List<PlannedQuery> queries = new ArrayList<>(plan.queries());
     queries.sort(Comparator.comparingLong(each -> each.measurement().id()));
     for (PlannedQuery each : queries) {
       boolean distinct = each.query().measure().isDistinct();
-      (distinct ? distinctIds : sumIds).add(each.measurement().id());
+      long id = each.measurement().id();
       Long2DoubleMap kind = distinct ? distinctCounts : sums;
-      kind.mergeDouble(each.measurement().id(), each.envelope().total(), Math::max);
+      kind.mergeDouble(id, each.envelope().total(), Math::max);
+      keys.addAll(
+          distinct
+              ? List.of(Quantity.DEMAND.key(id), Quantity.PAIRS.key(id))
+              : List.of(Quantity.MATCHED.key(id)));
     }
+    plannedKeys = keys;
   }
 
   /** How many reports an epoch the coordinators can merge in time. Unlimited until it is set. */
@@ -130,30 +135,32 @@ public final class Tuner implements TrafficSoFar {
     }
     ofSwitch.noteTraffic(progress.getBytes(), progress.getPackets());
     ofSwitch.notePace(progress.getPaceBytes(), progress.getPacePackets());
-    EpochProgress own = at(told).own;
-    add(device, ofSwitch, own, Quantity.BYTES.key(), progress.getBytes());
-    add(device, ofSwitch, own, Quantity.PACKETS.key(), progress.getPackets());
-    add(device, ofSwitch, own, Quantity.REPORTS.key(), progress.getReports());
+    EpochProgress own = openForPlan(at(told));
+    add(device, ofSwitch, own.volume(Quantity.BYTES.key()), progress.getBytes());
+    add(device, ofSwitch, own.volume(Quantity.PACKETS.key()), progress.getPackets());
+    add(device, ofSwitch, own.volume(Quantity.REPORTS.key()), progress.getReports());
     VolumeList.read(
         progress.getMeasurements(),
         (id, more, unused) -> {
-          if (sumIds.contains(id)) {
-            ofSwitch.noteMatched(
-                add(device, ofSwitch, own, Quantity.MATCHED.key(id), LogScale.value(more)));
+          Volume matched = own.find(Quantity.MATCHED, id);
+          if (matched != null) {
+            ofSwitch.noteMatched(add(device, ofSwitch, matched, LogScale.value(more)));
           }
         });
     VolumeList.read(
         progress.getDistinctCounts(),
         (id, demand, pairs) -> {
-          if (distinctIds.contains(id)) {
-            add(device, ofSwitch, own, Quantity.DEMAND.key(id), LogScale.value(demand));
-            add(device, ofSwitch, own, Quantity.PAIRS.key(id), LogScale.value(pairs));
+          Volume demanded = own.find(Quantity.DEMAND, id);
+          Volume different = own.find(Quantity.PAIRS, id);
+          if (demanded != null && different != null) {
+            add(device, ofSwitch, demanded, LogScale.value(demand));
+            add(device, ofSwitch, different, LogScale.value(pairs));
           }
         });
     ofSwitch.compareWith(
         lastEpoch.get(Quantity.BYTES.key()).others, lastEpoch.get(Quantity.PACKETS.key()).others);
     for (SamplingLevel level : progress.getLevelsList()) {
-      if (distinctIds.contains(level.getMeasurement()) && ofSwitch.implausible() == null) {
+      if (distinctCounts.containsKey(level.getMeasurement()) && ofSwitch.implausible() == null) {
         own.addLevel(
             SamplingLevel.newBuilder()
                 .setMeasurement(level.getMeasurement())
@@ -164,9 +171,21 @@ public final class Tuner implements TrafficSoFar {
     }
   }
 
+  /**
+   * Makes all the plan's volumes at once. They then lie in memory in the order in which switches
+   * tell of them, as do each switch's parts, and one lookup also tells whether an id is planned.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private EpochProgress openForPlan(Epoch known) {
+    if (known.openedKeys != plannedKeys) {
+      known.openedKeys = plannedKeys;
+      plannedKeys.forEach(known.own::volume);
+    }
+    return known.own;
+  }
+
   /** Returns the switch's part so far. */
-  private long add(int device, SwitchProgress ofSwitch, EpochProgress own, long key, long more) {
-    Volume volume = own.volume(key);
+  private static long add(int device, SwitchProgress ofSwitch, Volume volume, long more) {
     long before = ofSwitch.add(volume.place, more);
     if (ofSwitch.implausible() == null) {
       volume.add(device, before, more);

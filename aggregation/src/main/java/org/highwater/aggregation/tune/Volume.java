@@ -11,13 +11,16 @@ final class Volume {
   /** An epoch's volumes are numbered from 0, so that a switch's own parts fit a small array. */
   final int place;
 
+  final long key;
+
   /** The switch that has most; -1 if none has any. */
   int device = -1;
 
   long largest;
   long others;
 
-  Volume(int place) {
+  Volume(long key, int place) {
+    this.key = key;
     this.place = place;
   }
 

@@ -224,6 +224,32 @@ class TunerTest {
     peer.tuning(Epochs.startMs(epoch));
   }
 
+  @Test
+  void aSumThatIsPlannedInMidEpochIsAddedUpFromThen() {
+    Plan withSum = new Plan(2, 1, 0, 7, HONEST, List.of(planned(SUM, Measure.BYTES)));
+    home.setPlan(Plan.NONE);
+    peer.setPlan(Plan.NONE);
+    tellAll(_ -> traffic(EACH));
+    home.setPlan(withSum);
+    peer.setPlan(withSum);
+    tellAll(_ -> traffic(EACH));
+
+    assertThat(sum(halfway())[0]).isEqualTo(LogScale.value(LogScale.floor((HONEST - 1) * EACH)));
+  }
+
+  @Test
+  void anIdWhoseKeyWouldWrapAroundIsNotTakenForAPlannedOne() {
+    VolumeList list = new VolumeList();
+    // Nine times this is 2^64 plus the key of LARGE's pairs.
+    list.add(2_049_638_230_412_172_404L, LogScale.floor(ABSURD), 0);
+    for (int device = 0; device < HONEST; device++) {
+      home.hearSwitch(
+          device, Progress.newBuilder().setEpoch(epoch).setMeasurements(list.build()).build());
+    }
+
+    assertThat(home.ownSums(epoch).getVolumesList()).isEmpty();
+  }
+
   private Tuning halfway() {
     home.hearPeer("peer", peer.ownSums(epoch));
     peer.hearPeer("home", home.ownSums(epoch));
