@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,7 +13,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -50,10 +48,9 @@ import org.slf4j.LoggerFactory;
  * class and {@link TlsPort}. The listener hears of a connection only after the other end has shown
  * a certificate of the cluster's authority, and has agreed on the {@link WireVersion}.
  */
-public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
+public final class TlsConnection extends SimpleChannelInboundHandler<byte[]>
     implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(TlsConnection.class);
-  private static final int LENGTH_BYTES = 4;
 
   /** Long enough for thousands of switches that all arrive at once. Chosen by hand. */
   static final int HANDSHAKE_TIMEOUT_MS = 30_000;
@@ -178,8 +175,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
         .pipeline()
         .addLast(
             handler,
-            new LengthFieldBasedFrameDecoder(
-                maxMessageBytes + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
+            new MessageAssembler(maxMessageBytes),
             this);
   }
 
@@ -207,7 +203,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** In the kind of memory that TLS encrypts from, so that it need not copy the message again. */
   private ByteBuf framed(int messageBytes) {
-    int bytes = LENGTH_BYTES + messageBytes;
+    int bytes = MessageAssembler.LENGTH_BYTES + messageBytes;
     ByteBufAllocator memory = channel.alloc();
     try {
       return (nativeTls ? memory.directBuffer(bytes) : memory.heapBuffer(bytes))
@@ -372,8 +368,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    byte[] message = ByteBufUtil.getBytes(frame);
+  protected void channelRead0(ChannelHandlerContext context, byte[] message) {
     deliver(() -> listener.received(this, message));
   }
 

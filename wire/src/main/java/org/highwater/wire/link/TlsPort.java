@@ -3,7 +3,6 @@ package org.highwater.wire.link;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -225,13 +224,11 @@ public final class TlsPort {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      ByteBuf bytes = (ByteBuf) message;
       if (sender == null) {
-        bytes.release();
         return;
       }
-      int cost = bytes.readableBytes() + MESSAGE_COST_BYTES;
-      context.fireChannelRead(bytes);
+      int cost = ((byte[]) message).length + MESSAGE_COST_BYTES;
+      context.fireChannelRead(message);
       noteWaiting(cost);
       sender.charge(cost);
       if (!overRate && sender.waitMs() > 0) {
