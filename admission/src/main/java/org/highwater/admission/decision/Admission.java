@@ -372,6 +372,11 @@ public final class Admission implements AutoCloseable {
     long startMs = nowMs();
     try {
       coverage.noteContact(fleet, startMs);
+      if (standsBy && startMs - neededMs >= demandMs) {
+        // It gives no verdict before a refresh, which reads the rates too.
+        policy.noteSampling(List.of());
+        return;
+      }
       if (startMs < readRatesAtMs) {
         return;
       }

@@ -152,7 +152,9 @@ public final class LogDisk implements Recovery.Disk {
   }
 
   public long freeBytes() throws IOException {
-    return Files.createDirectories(dataDir).toFile().getUsableSpace();
+    // It is asked 40 times a second, and making a directory that exists costs two exceptions.
+    Path existing = Files.isDirectory(dataDir) ? dataDir : Files.createDirectories(dataDir);
+    return existing.toFile().getUsableSpace();
   }
 
   /**
