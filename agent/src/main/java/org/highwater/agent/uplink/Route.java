@@ -1,14 +1,17 @@
 package org.highwater.agent.uplink;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.VolumeDifference;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.message.Tuning;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,9 @@ final class Route {
   /** It wants one in so many of a statistics message's samples; all if this is under 2. */
   int sampleDivisor;
 
+  /** The base of this connection's next difference of tunings. */
+  private ByteString volumes = ByteString.EMPTY;
+
   Route(String address) {
     this.address = address;
   }
@@ -141,6 +147,17 @@ final class Route {
       pacer.withhold(stuckBytes, nowMs, nowMs + GIVE_UP_MS);
     }
     healthySinceMs = nowMs;
+  }
+
+  /** Every message of the connection must pass through this, whether it is heeded or not. */
+  Downstream withWholeTuning(Downstream said) {
+    if (said.getTuningDifference().isEmpty()) {
+      return said;
+    }
+    volumes = VolumeDifference.apply(volumes, said.getTuningDifference());
+    // Two encoded messages in a row are read as one that has the fields of both.
+    ByteString rest = Tuning.newBuilder().setMeasurements(volumes).build().toByteString();
+    return said.toBuilder().setTuning(said.getTuning().concat(rest)).build();
   }
 
   void hear(Downstream downstream, long nowMs) {
@@ -198,6 +215,7 @@ final class Route {
     storing = false;
     probePending = false;
     framesSent = 0;
+    volumes = ByteString.EMPTY;
     toldSites = List.of();
     credit = new Credit();
   }

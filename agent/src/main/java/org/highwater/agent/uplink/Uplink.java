@@ -565,7 +565,7 @@ public final class Uplink implements Connection.Listener {
       return;
     }
     long now = clock.monotonicMs();
-    Downstream said = Messages.parseControl(message, Downstream.parser());
+    Downstream said = route.withWholeTuning(Messages.parseControl(message, Downstream.parser()));
     Downstream downstream = heeded(route, said, now);
     route.hear(downstream, now);
     hasRival = downstream.getHasRival() || (hasRival && route != home);

@@ -46,11 +46,16 @@ final class DownstreamSender {
   private final BackfillRateLimiter backfill;
   private final PlanSender plan;
   private final DownstreamSchedule schedule;
-  private final Map<Long, ByteString> lateTunings = new HashMap<>();
+  private final Map<Long, SharedTuning> lateTunings = new HashMap<>();
   private List<Member> coordinators = List.of();
-  private ByteString tuning = ByteString.EMPTY;
+  private SharedTuning tuning = new SharedTuning(Tuning.getDefaultInstance());
   private EarlyTuning earlyTuning = EarlyTuning.getDefaultInstance();
   private List<SamplingLevel> levels = List.of();
+
+  /** The log's latest, which is asked for once for all the switches that are due at a time. */
+  private Receipt receipt = Receipt.NONE;
+
+  private long receiptMs = Long.MIN_VALUE;
 
   DownstreamSender(
       PeerMesh mesh,
@@ -76,6 +81,7 @@ final class DownstreamSender {
 
   void setCatalog(Catalog next, long now) {
     plan.set(next);
+    receiptMs = Long.MIN_VALUE;
     schedule.onNewPlan();
     if (!next.aggregators().equals(coordinators)) {
       coordinators = next.aggregators();
@@ -84,7 +90,7 @@ final class DownstreamSender {
   }
 
   void setTuning(Tuning next, long now) {
-    tuning = next.toByteString();
+    tuning = new SharedTuning(next);
     if (next.getLevelsCount() > 0 && !next.getLevelsList().equals(levels)) {
       schedule.onNewsForOwn(now);
     }
@@ -132,9 +138,9 @@ final class DownstreamSender {
     }
     if (serving && home) {
       watermark.describe(session.device, news);
-      news.setTuning(tuningFor(session));
+      tuningFor(session).addTo(session, news);
       tellTime(session, news);
-      giveReceipt(session, news);
+      giveReceipt(session, now, news);
       if (!session.toldEarlyTuning.equals(earlyTuning)) {
         session.toldEarlyTuning = earlyTuning;
         news.setEarlyTuning(earlyTuning);
@@ -148,8 +154,12 @@ final class DownstreamSender {
     }
   }
 
-  private void giveReceipt(SwitchSession session, Downstream.Builder news) {
-    Receipt latest = receipts.latest();
+  private void giveReceipt(SwitchSession session, long now, Downstream.Builder news) {
+    if (now != receiptMs) {
+      receiptMs = now;
+      receipt = receipts.latest();
+    }
+    Receipt latest = receipt;
     if (!latest.equals(session.toldReceipt)
         && !latest.equals(Receipt.NONE)
         && mesh.time().hasHadProof()
@@ -243,7 +253,7 @@ final class DownstreamSender {
         && unjudged.hasRoomFor(session.identity);
   }
 
-  private ByteString tuningFor(SwitchSession session) {
+  private SharedTuning tuningFor(SwitchSession session) {
     long behindMs =
         Math.min(
             requireNonNull(session.status).getBehindMs() - session.clockOffsetMs,
@@ -254,6 +264,6 @@ final class DownstreamSender {
     }
     long reachedMs =
         (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
-    return lateTunings.computeIfAbsent(reachedMs, at -> tuner.lateTuning(at).toByteString());
+    return lateTunings.computeIfAbsent(reachedMs, at -> new SharedTuning(tuner.lateTuning(at)));
   }
 }

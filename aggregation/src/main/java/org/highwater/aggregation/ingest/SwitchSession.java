@@ -1,5 +1,6 @@
 package org.highwater.aggregation.ingest;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.highwater.aggregation.cluster.QueueDelay;
 import org.highwater.core.catalog.Member;
@@ -92,6 +93,9 @@ final class SwitchSession {
 
   /** When that process last spoke, by its own clock. */
   long rivalSpokeUnixMs;
+
+  /** The measurements of the last tuning that it was sent as a difference. */
+  ByteString toldVolumes = ByteString.EMPTY;
 
   boolean toldPaced;
   boolean toldServing;

@@ -148,15 +148,13 @@ final class FleetRegistry implements Fleet {
     // A node that has just started does not wait to ask about the first switches that it hears of.
     boolean knowsOfNone = wanted.isEmpty();
     long epoch = Epochs.at(clusterTimeMs());
-    for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
-      wanted.set(id, !recentStats.of(id).isFreshIn(epoch));
-    }
+    wanted.andNot(recentStats.freshIn(epoch));
     askAtMs =
         knowsOfNone
             ? now
             : now + (wanted.isEmpty() ? TimeBudget.HOME_STATUS_MS : TimeBudget.SILENCE_MS);
-    BitSet unknown = new BitSet();
-    enrolled.stream().filter(id -> !recentStats.of(id).isRecentIn(epoch)).forEach(unknown::set);
+    BitSet unknown = enrolled.toBitSet();
+    unknown.andNot(recentStats.recentIn(epoch));
     heartbeat.setStatsWanted(SwitchSets.write(wanted)).setStatsUnknown(SwitchSets.write(unknown));
   }
 
@@ -168,18 +166,14 @@ final class FleetRegistry implements Fleet {
     long epoch = Epochs.at(clusterTimeMs());
     BitSet wanted = SwitchSets.read(asking.getStatsWanted());
     wanted.and(switchesAt(self));
-    wanted.stream()
-        .mapToObj(recentStats::of)
-        .filter(heard -> heard.isFreshIn(epoch))
-        .forEach(heard -> to.accept(heard.newest()));
+    wanted.and(recentStats.freshIn(epoch));
+    wanted.stream().forEach(id -> to.accept(recentStats.of(id).newest()));
     BitSet unknown = SwitchSets.read(asking.getStatsUnknown());
     homes.keySet().stream()
         .filter(name -> !name.equals(self))
         .forEach(name -> unknown.andNot(switchesAt(name)));
-    unknown.stream()
-        .mapToObj(recentStats::of)
-        .filter(heard -> heard.isRecentIn(epoch))
-        .forEach(heard -> to.accept(heard.newest()));
+    unknown.and(recentStats.recentIn(epoch));
+    unknown.stream().forEach(id -> to.accept(recentStats.of(id).newest()));
   }
 
   /**

@@ -45,6 +45,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.core.time.TimeMemory;
 import org.highwater.wire.codec.SwitchSets;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.MergeMessage;
@@ -502,7 +503,8 @@ public final class ReportNode {
         && clusterTimeMs % Epochs.LENGTH_MS < TrafficStatsQueue.LONGEST_YIELD_MS;
   }
 
-  private void takeStats(StatsMessage stats) {
+  private void takeStats(StatsMessage sent) {
+    StatsMessage stats = TrafficStatsCodec.withPackedSamples(sent);
     fleet.hear(stats);
     newStats.add(stats);
   }

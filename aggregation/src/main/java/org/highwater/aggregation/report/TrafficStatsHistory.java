@@ -3,6 +3,7 @@ package org.highwater.aggregation.report;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,14 +64,6 @@ final class TrafficStatsHistory {
       return sealed.isEmpty() ? null : sealed.get(sealed.size() - 1);
     }
 
-    boolean isFreshIn(long epoch) {
-      return all.stream().anyMatch(stats -> stats.isFreshIn(epoch));
-    }
-
-    boolean isRecentIn(long epoch) {
-      return all.stream().anyMatch(stats -> stats.isRecentIn(epoch));
-    }
-
     StatsMessage newest() {
       return forecast == null ? last : forecast;
     }
@@ -80,6 +73,14 @@ final class TrafficStatsHistory {
   private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
   private final Map<Integer, Forecast> lastForecasts = new ConcurrentHashMap<>();
   private final BitSet heardSwitches = new BitSet();
+
+  /**
+   * By heard switch, the last epochs in which some message of its is fresh, and recent. The whole
+   * fleet is checked several times an epoch, which would miss the cache five times for each switch.
+   */
+  private long[] lastFreshEpochs = {};
+
+  private long[] lastRecentEpochs = {};
 
   /** By switch, the longest wait for exports that it states, if any. */
   private final Map<Integer, Integer> waitsMs = new HashMap<>();
@@ -161,9 +162,37 @@ final class TrafficStatsHistory {
     return unheard.isEmpty();
   }
 
+  /** A new set of the switches that have a fresh message. Only for the thread that writes. */
+  BitSet freshIn(long epoch) {
+    return heardThrough(epoch, lastFreshEpochs);
+  }
+
+  /** The same, of those that have a recent one. */
+  BitSet recentIn(long epoch) {
+    return heardThrough(epoch, lastRecentEpochs);
+  }
+
+  private BitSet heardThrough(long epoch, long[] lastEpochs) {
+    BitSet switches = (BitSet) heardSwitches.clone();
+    for (int id = switches.nextSetBit(0); id >= 0; id = switches.nextSetBit(id + 1)) {
+      if (lastEpochs[id] < epoch) {
+        switches.clear(id);
+      }
+    }
+    return switches;
+  }
+
   private void put(int device, Heard heard) {
     bySwitch.put(device, heard);
     heardSwitches.set(device);
+    lastFreshEpochs = LongArrays.grow(lastFreshEpochs, device + 1);
+    lastRecentEpochs = LongArrays.grow(lastRecentEpochs, device + 1);
+    lastFreshEpochs[device] = Long.MIN_VALUE;
+    lastRecentEpochs[device] = Long.MIN_VALUE;
+    for (TrafficStats stats : heard.all) {
+      lastFreshEpochs[device] = Math.max(lastFreshEpochs[device], stats.lastFreshEpoch());
+      lastRecentEpochs[device] = Math.max(lastRecentEpochs[device], stats.lastRecentEpoch());
+    }
     int waitMs = heard.newest().getLongestWaitMs();
     waitsMs.compute(device, (_, _) -> waitMs > 0 ? waitMs : null);
   }
@@ -194,9 +223,12 @@ final class TrafficStatsHistory {
         && revokedSerials.contains(new BigInteger(serial.toByteArray()));
   }
 
-  /** Each switch's newest message, unless that is too old to stand for it. */
+  /**
+   * Each switch's newest message, unless that is too old to stand for it. Only for the thread that
+   * writes.
+   */
   Stream<StatsMessage> newestIn(long epoch) {
-    return bySwitch.values().stream().filter(heard -> heard.isRecentIn(epoch)).map(Heard::newest);
+    return recentIn(epoch).stream().mapToObj(device -> of(device).newest());
   }
 
   /** As {@link org.highwater.core.catalog.Fleet#forecastsOf}. */

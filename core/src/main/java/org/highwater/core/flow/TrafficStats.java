@@ -170,14 +170,27 @@ public record TrafficStats(
 
   /** Whether it still stands for a switch that has gone silent, whose traffic may well return. */
   public boolean isRecentIn(long currentEpoch) {
-    return epoch >= currentEpoch - SILENT_EPOCHS;
+    return currentEpoch <= lastRecentEpoch();
+  }
+
+  /** The last epoch for which {@link #isRecentIn} holds. */
+  public long lastRecentEpoch() {
+    return epochAfter(SILENT_EPOCHS);
   }
 
   /** Whether it still describes the switch. */
   public boolean isFreshIn(long currentEpoch) {
-    return epoch
-        >= currentEpoch
-            - FRESH_EPOCHS
-            - Math.min(input.delayMs(), Epochs.LATE_EXPORT_MS) / Epochs.LENGTH_MS;
+    return currentEpoch <= lastFreshEpoch();
+  }
+
+  /** The last epoch for which {@link #isFreshIn} holds. */
+  public long lastFreshEpoch() {
+    return epochAfter(
+        FRESH_EPOCHS + Math.min(input.delayMs(), Epochs.LATE_EXPORT_MS) / Epochs.LENGTH_MS);
+  }
+
+  /** A switch may name any epoch, and the sum must not overflow. */
+  private long epochAfter(int epochs) {
+    return Math.clamp(epoch, Long.MIN_VALUE / 2, Long.MAX_VALUE / 2) + epochs;
   }
 }

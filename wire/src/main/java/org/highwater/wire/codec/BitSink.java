@@ -42,8 +42,13 @@ public final class BitSink {
   /** A number that is not negative: its length in unary, and its bits after the first (Elias). */
   public void gamma(long value) {
     int length = Long.SIZE - Long.numberOfLeadingZeros(value);
-    unary(length);
-    bits(value, Math.max(0, length - 1));
+    if (length > Integer.SIZE) {
+      unary(length);
+      bits(value, length - 1);
+    } else {
+      // The same bits at once: the unary code ends with the number's first.
+      bits(value | (value - 1) >>> 63, 2 * length | (length - 1) >>> 31);
+    }
   }
 
   /** Appends its bits, and is then empty. */

@@ -14,7 +14,7 @@ public final class BitSource {
   public static final int PEEKED_BITS = 57;
 
   /** A power of two. */
-  private static final int CAPACITY = Messages.MAX_UPSTREAM_BYTES;
+  static final int CAPACITY = Messages.MAX_UPSTREAM_BYTES;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);

@@ -1,17 +1,20 @@
 package org.highwater.wire.codec;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.ToIntFunction;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.query.Field;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /** A switch's statistics message on the wire. */
 public final class TrafficStatsCodec {
@@ -88,6 +91,68 @@ public final class TrafficStatsCodec {
         .clearFlowSampleColumns();
   }
 
+  /**
+   * The same with its samples left encoded until one is read. They are nearly all of a message,
+   * every coordinator is sent every switch's, and most coordinators seldom read them. What a switch
+   * has itself put in that field was not {@linkplain #check checked}, and is dropped.
+   */
+  public static StatsMessage withPackedSamples(StatsMessage stats) {
+    StatsMessage samples =
+        StatsMessage.newBuilder()
+            .addAllSample(stats.getSampleList())
+            .addAllSampleColumns(stats.getSampleColumnsList())
+            .addAllLargeSample(stats.getLargeSampleList())
+            .addAllLargeSampleColumns(stats.getLargeSampleColumnsList())
+            .addAllPairSample(stats.getPairSampleList())
+            .addAllFlowSample(stats.getFlowSampleList())
+            .addAllFlowSampleColumns(stats.getFlowSampleColumnsList())
+            .build();
+    return withoutSamples(stats.toBuilder()).setPackedSamples(samples.toByteString()).build();
+  }
+
+  /** The samples of one message, which are unpacked on first use. Safe for any thread. */
+  private static final class Samples {
+    private final ByteString packed;
+    private volatile @Nullable StatsMessage unpacked;
+
+    Samples(StatsMessage stats) {
+      packed = stats.getPackedSamples();
+      unpacked = packed.isEmpty() ? stats : null;
+    }
+
+    private StatsMessage get() {
+      StatsMessage samples = unpacked;
+      if (samples == null) {
+        try {
+          samples = StatsMessage.parseFrom(packed);
+        } catch (InvalidProtocolBufferException e) {
+          throw new BadFrameException("packed samples: " + e.getMessage());
+        }
+        unpacked = samples;
+      }
+      return samples;
+    }
+
+    /** A view that makes each row as it is read. */
+    List<SampledRecord> rows(ToIntFunction<StatsMessage> count, RowReader reader) {
+      return new AbstractList<>() {
+        @Override
+        public SampledRecord get(int index) {
+          return reader.read(Samples.this.get(), Objects.checkIndex(index, size()));
+        }
+
+        @Override
+        public int size() {
+          return count.applyAsInt(Samples.this.get());
+        }
+      };
+    }
+  }
+
+  private interface RowReader {
+    SampledRecord read(StatsMessage samples, int row);
+  }
+
   private static int keptOf(int rows, int divisor) {
     return Math.min(rows, Math.max(MIN_THINNED_ROWS, rows / divisor));
   }
@@ -111,40 +176,21 @@ public final class TrafficStatsCodec {
         .setLostPackets(sampling.lostPackets());
   }
 
-  private static List<SampledRecord> records(
-      int words, IntToLongFunction word, List<Integer> columns) {
-    return rows(
-        words / RECORD_WORDS,
-        row -> {
-          int at = row * RECORD_WORDS;
-          return new SampledRecord(
-              word.applyAsLong(at),
-              word.applyAsLong(at + 1),
-              word.applyAsLong(at + 2),
-              word.applyAsLong(at + 3),
-              word.applyAsLong(at + 4),
-              word.applyAsLong(at + 5),
-              word.applyAsLong(at + 6),
-              columnsOf(columns, row));
-        });
-  }
-
-  /** A view that makes each row as it is read, since most coordinators read none. */
-  private static List<SampledRecord> rows(int count, IntFunction<SampledRecord> row) {
-    return new AbstractList<>() {
-      @Override
-      public SampledRecord get(int index) {
-        return row.apply(Objects.checkIndex(index, count));
-      }
-
-      @Override
-      public int size() {
-        return count;
-      }
-    };
+  private static SampledRecord recordAt(int row, IntToLongFunction word, List<Integer> columns) {
+    int at = row * RECORD_WORDS;
+    return new SampledRecord(
+        word.applyAsLong(at),
+        word.applyAsLong(at + 1),
+        word.applyAsLong(at + 2),
+        word.applyAsLong(at + 3),
+        word.applyAsLong(at + 4),
+        word.applyAsLong(at + 5),
+        word.applyAsLong(at + 6),
+        columnsOf(columns, row));
   }
 
   public static TrafficStats decode(StatsMessage stats) {
+    Samples samples = new Samples(stats);
     return new TrafficStats(
         stats.getDevice(),
         stats.getEpoch(),
@@ -152,9 +198,12 @@ public final class TrafficStatsCodec {
         stats.getRecords(),
         stats.getPackets(),
         stats.getBytes(),
-        records(stats.getSampleCount(), stats::getSample, stats.getSampleColumnsList()),
-        flowSample(stats),
-        stats.getPairSampleList().stream().map(TrafficStatsCodec::ofPairRow).toList(),
+        samples.rows(
+            all -> all.getSampleCount() / RECORD_WORDS,
+            (all, row) -> recordAt(row, all::getSample, all.getSampleColumnsList())),
+        samples.rows(all -> all.getFlowSampleCount() / FLOW_WORDS, TrafficStatsCodec::flowAt),
+        samples.rows(
+            StatsMessage::getPairSampleCount, (all, row) -> ofPairRow(all.getPairSample(row))),
         stats.getFlows(),
         stats.getAddressPairs(),
         stats.getCountersPeak(),
@@ -177,10 +226,9 @@ public final class TrafficStatsCodec {
         stats.getHelpers(),
         stats.getForecast(),
         new TrafficStats.LargeRecords(
-            records(
-                stats.getLargeSampleCount(),
-                stats::getLargeSample,
-                stats.getLargeSampleColumnsList()),
+            samples.rows(
+                all -> all.getLargeSampleCount() / RECORD_WORDS,
+                (all, row) -> recordAt(row, all::getLargeSample, all.getLargeSampleColumnsList())),
             stats.getLargeThresholdBytes()));
   }
 
@@ -193,21 +241,17 @@ public final class TrafficStatsCodec {
     return new SampledRecord(0, 0, 0, 0, row & PAIR_HEADER, row >>> VARIETY_SHIFT, 0);
   }
 
-  private static List<SampledRecord> flowSample(StatsMessage stats) {
-    return rows(
-        stats.getFlowSampleCount() / FLOW_WORDS,
-        row -> {
-          int at = row * FLOW_WORDS;
-          return new SampledRecord(
-              stats.getFlowSample(at),
-              stats.getFlowSample(at + 1),
-              stats.getFlowSample(at + 2),
-              stats.getFlowSample(at + 3),
-              stats.getFlowSample(at + 4),
-              0,
-              0,
-              columnsOf(stats.getFlowSampleColumnsList(), row));
-        });
+  private static SampledRecord flowAt(StatsMessage stats, int row) {
+    int at = row * FLOW_WORDS;
+    return new SampledRecord(
+        stats.getFlowSample(at),
+        stats.getFlowSample(at + 1),
+        stats.getFlowSample(at + 2),
+        stats.getFlowSample(at + 3),
+        stats.getFlowSample(at + 4),
+        0,
+        0,
+        columnsOf(stats.getFlowSampleColumnsList(), row));
   }
 
   private static List<Integer> columnsOf(List<Integer> all, int row) {

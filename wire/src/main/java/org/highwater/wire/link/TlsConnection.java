@@ -48,8 +48,7 @@ import org.slf4j.LoggerFactory;
  * class and {@link TlsPort}. The listener hears of a connection only after the other end has shown
  * a certificate of the cluster's authority, and has agreed on the {@link WireVersion}.
  */
-public final class TlsConnection extends SimpleChannelInboundHandler<byte[]>
-    implements Connection {
+public final class TlsConnection extends SimpleChannelInboundHandler<byte[]> implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(TlsConnection.class);
 
   /** Long enough for thousands of switches that all arrive at once. Chosen by hand. */
@@ -171,12 +170,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<byte[]>
     SslHandler handler = tls.newHandler(socket.alloc());
     handler.setHandshakeTimeoutMillis(handshakeTimeoutMs);
     handler.setCloseNotifyFlushTimeoutMillis(1);
-    socket
-        .pipeline()
-        .addLast(
-            handler,
-            new MessageAssembler(maxMessageBytes),
-            this);
+    socket.pipeline().addLast(handler, new MessageAssembler(maxMessageBytes), this);
   }
 
   @Override
