@@ -15,6 +15,7 @@
       <outputDirectory></outputDirectory>
       <excludes>
         <exclude>bin/**</exclude>
+        <exclude>container/**</exclude>
         <exclude>debian/**</exclude>
         <exclude>print-version</exclude>
       </excludes>

@@ -2,6 +2,7 @@ package org.highwater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.highwater.cli.cert.SetupCommand;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
@@ -63,6 +64,7 @@ import picocli.CommandLine.ScopeType;
       AuditCommand.class,
       MembersCommand.class,
       BackupCommand.class,
+      SetupCommand.class,
       CoordinatorCommand.class,
       SwitchCommand.class,
       SourceCommand.class,
