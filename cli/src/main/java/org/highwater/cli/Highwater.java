@@ -2,7 +2,6 @@ package org.highwater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.highwater.cli.cert.SetupCommand;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
@@ -13,6 +12,7 @@ import org.highwater.cli.admin.MembersCommand;
 import org.highwater.cli.admin.TokenCommand;
 import org.highwater.cli.alert.AlertCommand;
 import org.highwater.cli.cert.CertCommand;
+import org.highwater.cli.cert.SetupCommand;
 import org.highwater.cli.exit.CheckedOutput;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;

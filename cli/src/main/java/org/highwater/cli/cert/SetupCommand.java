@@ -48,7 +48,8 @@ public final class SetupCommand implements Callable<Integer> {
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
-      description = "Where a coordinator keeps its data. A relative one is beside its configuration.")
+      description =
+          "Where a coordinator keeps its data. A relative one is beside its configuration.")
   String dataDirectory = "/var/lib/highwater";
 
   @Parameters(
@@ -128,7 +129,8 @@ public final class SetupCommand implements Callable<Integer> {
       }
       InetSocketAddress address =
           Addresses.hostAndPort(machine.matches(".*:[0-9]+") ? machine : machine + ":" + API_PORT);
-      Voter voter = new Voter("hw" + (voters.size() + 1), address.getHostString(), address.getPort());
+      Voter voter =
+          new Voter("hw" + (voters.size() + 1), address.getHostString(), address.getPort());
       if (voter.port() + PORTS > 1 << Short.SIZE
           || voters.stream()
               .filter(other -> other.host().equalsIgnoreCase(voter.host()))

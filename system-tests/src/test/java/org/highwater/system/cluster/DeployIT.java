@@ -22,7 +22,9 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster that is set up by hand from the shipped examples, with a port range for each machine. */
+/**
+ * A cluster that is set up by hand from the shipped examples, with a port range for each machine.
+ */
 class DeployIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path etc;

@@ -69,7 +69,8 @@ class FirstClusterIT {
 
       Path printed = root.resolve("answers.jsonl");
       String follow = ". \"$0\"; exec python3 deploy/python/follow.py >\"$1\"";
-      running.put("python", Shell.start("sh", "-ec", follow, root.resolve("pki/client.env"), printed));
+      running.put(
+          "python", Shell.start("sh", "-ec", follow, root.resolve("pki/client.env"), printed));
       Shell.await(
           "an answer with the router's traffic",
           () -> firstAnswers(printed).stream().anyMatch(each -> !each.path("keys").isEmpty()));
@@ -77,8 +78,13 @@ class FirstClusterIT {
       int before = firstAnswers(printed).size();
       Shell.await("two more answers", () -> firstAnswers(printed).size() >= before + 2);
 
-      long[] epochs = firstAnswers(printed).stream().mapToLong(each -> each.path("epoch").asLong()).sorted().toArray();
-      assertThat(epochs).containsExactly(LongStream.range(epochs[0], epochs[0] + epochs.length).toArray());
+      long[] epochs =
+          firstAnswers(printed).stream()
+              .mapToLong(each -> each.path("epoch").asLong())
+              .sorted()
+              .toArray();
+      assertThat(epochs)
+          .containsExactly(LongStream.range(epochs[0], epochs[0] + epochs.length).toArray());
       assertThat(root.resolve("pki/coordinators/hw1/new")).doesNotExist();
     }
   }
@@ -108,11 +114,15 @@ class FirstClusterIT {
         JSON.valueToTree(new Yaml().load(Files.readString(SHIPPED.resolve("compose.yaml"))))
             .path("services")
             .path(name);
-    Path config = root.resolve("pki").resolve(name.equals("sflow") ? "collectors" : "coordinators").resolve(name);
+    Path config =
+        root.resolve("pki")
+            .resolve(name.equals("sflow") ? "collectors" : "coordinators")
+            .resolve(name);
     String hosts =
         "--data-dir data localhost:%d localhost:%d localhost:%d"
             .formatted(firstPort, firstPort + 4, firstPort + 8);
-    List<String> command = new ArrayList<>(List.of("env", "PATH=" + Shell.ROOT + ":" + System.getenv("PATH")));
+    List<String> command =
+        new ArrayList<>(List.of("env", "PATH=" + Shell.ROOT + ":" + System.getenv("PATH")));
     for (JsonNode word : service.path(service.has("command") ? "command" : "entrypoint")) {
       command.add(
           word.asText()
