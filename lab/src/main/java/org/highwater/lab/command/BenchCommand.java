@@ -2,6 +2,7 @@ package org.highwater.lab.command;
 
 import static java.util.Objects.requireNonNull;
 
+import org.highwater.lab.launch.FleetDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -149,6 +150,12 @@ final class BenchCommand implements Callable<Integer> {
   Path clusterFile;
 
   @Option(
+      names = "--first-epoch",
+      paramLabel = "EPOCH",
+      description = "With --recorded and --cluster: the one that 'fleet play' is given.")
+  Long firstEpoch;
+
+  @Option(
       names = "--dead",
       paramLabel = "IDS",
       description = "Switches that are dead, such as 7,100-139. They are not started.")
@@ -205,10 +212,13 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = Scenario.named(scenarioName);
-    if (clusterFile != null && (recorded || fault != null || sites().areSeveral())) {
+    if (clusterFile != null && (fault != null || sites().areSeveral())) {
       throw new CommandException(
-          ExitCode.USAGE,
-          "--recorded, --fault and --sites start a cluster of their own, so leave out --cluster");
+          ExitCode.USAGE, "--fault and --sites start a cluster of their own, so leave out --cluster");
+    }
+    if ((clusterFile != null && recorded) != (firstEpoch != null)) {
+      throw new CommandException(
+          ExitCode.USAGE, "--recorded with --cluster needs --first-epoch, and nothing else takes it");
     }
     if (lateMs != null && (!recorded || smooth || lateMs < 0)) {
       throw new CommandException(
@@ -226,7 +236,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     Scorecard report =
         recorded
-            ? play(scenario)
+            ? (clusterFile == null ? play(scenario) : playOnFleet(scenario))
             : (clusterFile == null ? launch(scenario) : attach(scenario)).score();
     Path file = json == null ? requireNonNull(directory).resolve("bench.json") : json;
     Files.writeString(file, report.json());
@@ -239,8 +249,7 @@ final class BenchCommand implements Callable<Integer> {
     if (deadShare != 0) {
       throw new CommandException(ExitCode.USAGE, "name a running cluster's dead with --dead");
     }
-    directory = Files.isDirectory(clusterFile) ? clusterFile : clusterFile.toRealPath().getParent();
-    Cluster cluster = Cluster.open(requireNonNull(directory));
+    Cluster cluster = runningCluster();
     Workload workload =
         generated.profile != null
             ? Workload.parse(generated.profile)
@@ -248,6 +257,24 @@ final class BenchCommand implements Callable<Integer> {
     Bench bench = new Bench(settings(scenario, workload), workload);
     bench.drive(cluster);
     return bench;
+  }
+
+  private Cluster runningCluster() throws IOException {
+    directory = Files.isDirectory(clusterFile) ? clusterFile : clusterFile.toRealPath().getParent();
+    return Cluster.open(requireNonNull(directory));
+  }
+
+  private Scorecard playOnFleet(Scenario scenario) throws IOException, InterruptedException {
+    Cluster cluster = runningCluster();
+    FleetDirectory fleet = FleetDirectory.open(cluster.directory());
+    var bench =
+        new RecordedBench(settings(scenario, fleet.workload()), fleet, firstEpoch, seals(fleet.workload()));
+    bench.drive(cluster);
+    return bench.score();
+  }
+
+  private SealDelays seals(Workload calm) {
+    return smooth ? SealDelays.NONE : SealDelays.of(calm, or(lateMs, SealDelays.USUAL_ALWAYS_LATE_MS));
   }
 
   private Bench launch(Scenario scenario) throws IOException, InterruptedException {
@@ -279,9 +306,7 @@ final class BenchCommand implements Callable<Integer> {
             headroom(scenario, calm),
             Roles.of(coordinators, nonVoters, aggregators),
             store,
-            smooth
-                ? SealDelays.NONE
-                : SealDelays.of(calm, or(lateMs, SealDelays.USUAL_ALWAYS_LATE_MS)));
+            seals(calm));
     run(bench.labSpec(labDirectory(), sites()), scenario, calm, bench::drive);
     return bench.score();
   }
@@ -341,7 +366,7 @@ final class BenchCommand implements Callable<Integer> {
         or(epochs, scenario.defaults().epochs()),
         !noChurn,
         dead(workload),
-        recorded && oracleSeconds == null
+        recorded && clusterFile == null && oracleSeconds == null
             ? RecordedBench.UNTIL_ALL_ARE_COUNTED
             : Duration.ofSeconds(or(oracleSeconds, 30)),
         clusterFile != null,

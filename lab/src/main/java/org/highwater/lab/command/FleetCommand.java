@@ -1,5 +1,9 @@
 package org.highwater.lab.command;
 
+import org.highwater.lab.recording.SealDelays;
+import org.highwater.lab.recording.Playlist;
+import org.highwater.lab.bench.recorded.FleetRecorder;
+import org.highwater.lab.bench.recorded.FleetPart;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
@@ -32,12 +36,16 @@ import picocli.CommandLine.Option;
       FleetCommand.Prepare.class,
       FleetCommand.StartCoordinator.class,
       FleetCommand.StartSwitches.class,
+      FleetCommand.Admit.class,
+      FleetCommand.RecordPart.class,
+      FleetCommand.Play.class,
       FleetCommand.Wait.class,
       FleetCommand.ShowUsage.class,
       FleetCommand.Stop.class,
     })
 final class FleetCommand {
   private static final String DATA = "This machine's data directory.";
+  private static final String PART = "Every Nth switch from id K on; at most about 4,000.";
 
   @Command(
       name = "prepare",
@@ -173,6 +181,71 @@ final class FleetCommand {
                   workload == null ? fleet.workload() : Workload.parse(workload),
                   start.jvm,
                   System.err::println);
+      System.out.println("Started " + started + " processes.");
+      return 0;
+    }
+  }
+
+  @Command(name = "admit", description = "Make the plan of a recorded run, before the directory is copied.")
+  static final class Admit implements Callable<Integer> {
+    @Mixin DirectoryOption directory;
+
+    @Option(names = "--queries", required = true, paramLabel = "N", description = "Of the standard mix.")
+    int queries;
+
+    @Override
+    public Integer call() throws IOException {
+      if (queries < 1) {
+        throw new IllegalArgumentException("--queries must be at least 1");
+      }
+      int admitted = FleetRecorder.admit(FleetDirectory.open(directory.path), queries, System.err::println);
+      System.out.println("Admitted " + admitted + " of " + queries + " queries.");
+      return 0;
+    }
+  }
+
+  @Command(name = "record", description = "Record the reports of this machine's switches.")
+  static final class RecordPart implements Callable<Integer> {
+    @Mixin DirectoryOption directory;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = DATA)
+    Path data;
+
+    @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
+    String part;
+
+    @Override
+    public Integer call() throws IOException {
+      FleetRecorder.record(
+          FleetDirectory.open(directory.path), FleetPart.parse(part), new FleetMachine(data, null).recording(), System.err::println);
+      return 0;
+    }
+  }
+
+  @Command(name = "play", description = "Connect the switches that were recorded here, and play their reports.")
+  static final class Play implements Callable<Integer> {
+    @Mixin StartOptions start;
+
+    @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
+    String part;
+
+    @Option(names = "--first-epoch", required = true, paramLabel = "EPOCH", description = "Unix time over 5 s; the same on every machine.")
+    long firstEpoch;
+
+    @Option(names = "--smooth", description = "No switch seals late.")
+    boolean smooth;
+
+    @Override
+    public Integer call() throws IOException {
+      FleetDirectory fleet = FleetDirectory.open(start.directory.path);
+      int started =
+          new FleetMachine(start.data, start.logs)
+              .startPlayers(
+                  fleet,
+                  FleetPart.parse(part).among(fleet.workload().switches()),
+                  Playlist.calmFrom(firstEpoch),
+                  smooth ? SealDelays.NONE : SealDelays.of(fleet.workload(), SealDelays.USUAL_ALWAYS_LATE_MS),
+                  start.jvm);
       System.out.println("Started " + started + " processes.");
       return 0;
     }

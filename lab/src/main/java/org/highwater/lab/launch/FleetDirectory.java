@@ -85,6 +85,19 @@ public final class FleetDirectory {
     return workload;
   }
 
+  public List<Member> members() {
+    return blueprint.members();
+  }
+
+  public double headroom() {
+    return blueprint.headroom();
+  }
+
+  /** Where the plan is, if the fleet plays recorded reports. */
+  public Path recording() {
+    return directory.root().resolve("recording");
+  }
+
   ClusterLayout blueprint() {
     return blueprint;
   }

@@ -1,5 +1,8 @@
 package org.highwater.lab.launch;
 
+import org.highwater.lab.recording.SealDelays;
+import org.highwater.lab.recording.Playlist;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,6 +78,45 @@ public final class FleetMachine {
       List<String> jvmOptions,
       Consumer<String> progress)
       throws IOException {
+    List<LabProcess> planned =
+        plan(fleet, ids, perProcess, new SwitchTraffic.Generated(workload), jvmOptions);
+    List<ApiProbe> ready = new Startup(fleet.blueprint().probes(), progress).awaitAnyCoordinator();
+    new Startup(ready, progress).askingSeldom().startSwitches(planned);
+    return planned.size();
+  }
+
+  /** Where this machine keeps the reports that it plays. */
+  public Path recording() {
+    return data.root().resolve("recording");
+  }
+
+  /** Starts players for these switches, and returns how many at once. */
+  public int startPlayers(
+      FleetDirectory fleet, DeviceSet ids, Playlist playlist, SealDelays seals, List<String> jvmOptions)
+      throws IOException {
+    if (!Files.isDirectory(recording())) {
+      throw new IOException(recording() + " is absent: run 'lab fleet record' first");
+    }
+    Path file = recording().resolve("playlist");
+    playlist.write(file);
+    var traffic = new SwitchTraffic.Recorded(recording(), file, fleet.workload().switches(), seals);
+    int players = Math.ceilDiv(ids.size(), SwitchTraffic.Recorded.SWITCHES_PER_PLAYER);
+    List<LabProcess> planned =
+        plan(fleet, ids, Math.ceilDiv(ids.size(), Math.max(1, players)), traffic, jvmOptions);
+    for (LabProcess player : planned) {
+      ProcessTable.start(player.command(), log(player.name()));
+    }
+    return planned.size();
+  }
+
+  /** The processes of these switches that are not running. */
+  private List<LabProcess> plan(
+      FleetDirectory fleet,
+      DeviceSet ids,
+      int perProcess,
+      SwitchTraffic traffic,
+      List<String> jvmOptions)
+      throws IOException {
     ClusterLayout blueprint = fleet.blueprint();
     if (perProcess < 1) {
       throw new IllegalArgumentException("switches per process must be at least 1");
@@ -95,15 +137,13 @@ public final class FleetMachine {
               groups.size(),
               blueprint.members(),
               fleet.tls(),
-              new SwitchTraffic.Generated(workload),
+              traffic,
               jvmOptions);
       if (!running.containsKey(name)) {
         planned.add(LabProcess.switches(name, group, null, log(name), command));
       }
     }
-    List<ApiProbe> ready = new Startup(blueprint.probes(), progress).awaitAnyCoordinator();
-    new Startup(ready, progress).askingSeldom().startSwitches(planned);
-    return planned.size();
+    return planned;
   }
 
   public List<Usage> usage() {

@@ -2,6 +2,7 @@ package org.highwater.lab.recording;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,11 @@ public final class FleetRecording {
     Files.write(planFile(directory), PlanCodec.update(plan, -1, 0).toByteArray());
     Files.write(
         namesFile(directory), plan.queries().stream().map(each -> each.query().name()).toList());
+  }
+
+  public void copyPlanTo(Path other) throws IOException {
+    Files.copy(planFile(directory), planFile(other), StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(namesFile(directory), namesFile(other), StandardCopyOption.REPLACE_EXISTING);
   }
 
   public static Path tapeFile(Path directory, long epoch) {

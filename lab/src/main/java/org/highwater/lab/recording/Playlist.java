@@ -22,6 +22,11 @@ public record Playlist(long firstEpoch, long calmEpochs, long eventEpoch, long e
 
   static final Playlist SILENCE = new Playlist(NEVER, 1, NEVER, 0);
 
+  /** The calm epochs in turn, for ever. */
+  public static Playlist calmFrom(long firstEpoch) {
+    return new Playlist(firstEpoch, FleetRecording.CALM_EPOCHS, NEVER, 0);
+  }
+
   public long recordedEpoch(long epoch) {
     long sinceEvent = epoch - eventEpoch;
     return sinceEvent < 0 || sinceEvent >= eventEpochs

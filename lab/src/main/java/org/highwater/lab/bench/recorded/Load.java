@@ -20,9 +20,21 @@ import org.highwater.lab.traffic.Workload;
  * @param workload in the recording's epochs
  * @param offered the queries, in the order of their submission
  */
-record Load(Workload workload, List<Query> offered, double headroom, Roles roles) {
+record Load(Workload workload, List<Query> offered, double headroom, List<Member> members) {
   /** An epoch of more records takes over ten minutes of processor time. */
   private static final double MANY_RECORDS = 1e10;
+
+  /** For coordinators in one site. */
+  Load(Workload workload, List<Query> offered, double headroom, Roles roles) {
+    this(
+        workload,
+        offered,
+        headroom,
+        IntStream.range(0, roles.count())
+            .mapToObj(
+                at -> new Member("coordinator-" + at, "", "", "", "", roles.votes(at), roles.aggregates(at)))
+            .toList());
+  }
 
   /** The storm or attack, if there is one. */
   Optional<Event> event() {
@@ -36,6 +48,11 @@ record Load(Workload workload, List<Query> offered, double headroom, Roles roles
     return workload.profile().isFullLink()
         && workload.nominalRecords() > MANY_RECORDS
         && event().isEmpty();
+  }
+
+  Roles roles() {
+    int voters = (int) members.stream().filter(Member::voter).count();
+    return new Roles(voters, members.size() - voters, members.getFirst().aggregator());
   }
 
   int calmEpochs() {
@@ -53,19 +70,6 @@ record Load(Workload workload, List<Query> offered, double headroom, Roles roles
   }
 
   Catalog catalog(Plan plan) {
-    List<Member> members =
-        IntStream.range(0, roles.count())
-            .mapToObj(
-                index ->
-                    new Member(
-                        "coordinator-" + index,
-                        "",
-                        "",
-                        "",
-                        "",
-                        roles.votes(index),
-                        roles.aggregates(index)))
-            .toList();
     return new Catalog(plan, enrolled(), members, Set.of());
   }
 }

@@ -2,6 +2,7 @@ package org.highwater.lab.bench.recorded;
 
 import static java.util.Objects.requireNonNull;
 
+import org.highwater.lab.launch.FleetDirectory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
@@ -57,18 +58,21 @@ public final class RecordedBench {
   /** The time for the oracle that stands for no limit. */
   public static final Duration UNTIL_ALL_ARE_COUNTED = Duration.ofDays(365);
 
-  /**
-   * Each has a connection to every holder of its reports, and a process has limited descriptors.
-   */
-  private static final int SWITCHES_PER_PLAYER = 3_400;
+  /** Where the players run. */
+  private sealed interface Players {}
+
+  /** They are started here, and every answer can be held to the whole recording. */
+  private record Here(Recordings store, CoreAssignment cores) implements Players {}
+
+  /** They are on a fleet's machines, which alone have the reports. */
+  private record Elsewhere(Playlist playlist) implements Players {}
 
   private final Bench.Settings settings;
   private final RecordableScenario scenario;
-  private final Recordings store;
+  private final Players players;
   private final Load load;
   private final int watches;
   private final FleetRecording recording;
-  private final CoreAssignment cores;
   private final Transcript transcript = new Transcript();
   private final SealDelays seals;
   private @Nullable Played played;
@@ -101,7 +105,6 @@ public final class RecordedBench {
           settings.scenario() + " cannot be recorded: choose standard, spread, a storm or botnet");
     }
     this.settings = settings;
-    this.store = store;
     this.seals = seals;
     scenario = recordable;
     List<Query> offered = new ArrayList<>(scenario.watchedQueries(calm));
@@ -111,13 +114,31 @@ public final class RecordedBench {
     load =
         new Load(
             scenario.plantForRecording(calm, FleetRecording.EVENT_EPOCH), offered, headroom, roles);
-    cores = CoreAssignment.forThisProcess(roles);
+    players = new Here(store, CoreAssignment.forThisProcess(roles));
     recording = store.of(load, settings.progress());
     // The coordinators need the memory that recording took.
     System.gc();
   }
 
+  /** For the standard scenario on a fleet, whose players begin with that epoch. */
+  public RecordedBench(
+      Bench.Settings settings, FleetDirectory fleet, long firstEpoch, SealDelays seals)
+      throws IOException {
+    if (!settings.scenario().equals("standard") || settings.windows() > 0) {
+      throw new IllegalArgumentException("a fleet plays only the standard scenario, without windows");
+    }
+    this.settings = settings;
+    this.seals = seals;
+    scenario = (RecordableScenario) Scenario.named(settings.scenario());
+    watches = 0;
+    load = FleetRecorder.loadOf(fleet, settings.queries());
+    recording = FleetRecorder.admitted(fleet);
+    players = new Elsewhere(Playlist.calmFrom(firstEpoch));
+  }
+
+  /** Only for players that are started here. */
   public LabSpec labSpec(Path directory, Sites sites) {
+    CoreAssignment cores = ((Here) players).cores();
     int switches = load.workload().switches();
     LabSpec spec =
         new LabSpec(
@@ -130,24 +151,31 @@ public final class RecordedBench {
     String ofPlayers = cores.ofPlayers();
     IntStream.range(0, switches).forEach(id -> spec.pin("switch-" + id, ofPlayers));
     spec.pin(LabSpec.DELAY_LINE, ofPlayers);
-    int players = sites.count() * Math.ceilDiv(switches, sites.count() * SWITCHES_PER_PLAYER);
-    return spec.switchesPerProcess(Math.ceilDiv(switches, players));
+    int processes = sites.count() * Math.ceilDiv(switches, sites.count() * SwitchTraffic.Recorded.SWITCHES_PER_PLAYER);
+    return spec.switchesPerProcess(Math.ceilDiv(switches, processes));
   }
 
   public void drive(Cluster cluster) throws IOException, InterruptedException {
-    Files.deleteIfExists(playlistFile(cluster.directory()));
-    CoreAssignment.pinThisProcess(cores.ofPlayers());
+    if (players instanceof Here here) {
+      Files.deleteIfExists(playlistFile(cluster.directory()));
+      CoreAssignment.pinThisProcess(here.cores().ofPlayers());
+    }
     try (Operators operators = new Operators(cluster.apis(), cluster.token());
         ResourceMonitor gauges = new ResourceMonitor(cluster, load.workload().switches())) {
       long startNanos = System.nanoTime();
       List<Submission> submissions = submit(operators);
       double admitMs = (System.nanoTime() - startNanos) / 1e6;
-      Playlist playlist = startPlayers(cluster, submissions);
+      settings.progress().accept("submitted the queries in %.1f s".formatted(admitMs / 1e3));
+      Playlist playlist =
+          switch (players) {
+            case Here _ -> startPlayers(cluster, submissions);
+            case Elsewhere(Playlist fixed) -> requireInForce(submissions, fixed);
+          };
       operators.follow(submissions);
       long lastEpoch;
       try (var _ =
           new ProcessorTheft(
-              cluster, seals.isRough() ? cluster.coordinators() : List.of(), seals.seed())) {
+              cluster, seals.isRough() && players instanceof Here ? cluster.coordinators() : List.of(), seals.seed())) {
         lastEpoch = playThrough(cluster, operators, playlist);
       }
       List<ResourceUsage> readings = gauges.stop();
@@ -160,10 +188,18 @@ public final class RecordedBench {
   }
 
   public Scorecard score() throws IOException, InterruptedException {
-    CoreAssignment.pinThisProcess(cores.all());
     Played run = requireNonNull(played);
     settings.progress().accept("checking " + run.dues().size() + " answers");
-    var check = new RecordingCheck(store, load, recording, run.playlist(), settings);
+    Audit audit;
+    List<Check> extent = new ArrayList<>();
+    if (players instanceof Here(Recordings store, CoreAssignment cores)) {
+      CoreAssignment.pinThisProcess(cores.all());
+      var check = new RecordingCheck(store, load, recording, run.playlist(), settings);
+      audit = Audit.ofEveryAnswer(load.workload(), transcript, run.dues(), check::check);
+      extent.add(check.extent());
+    } else {
+      audit = Audit.of(load.workload(), run.playlist()::recordedEpoch, transcript, run.dues(), settings.oracleTime());
+    }
     Outcome outcome =
         new Outcome(
             load.workload(),
@@ -176,7 +212,7 @@ public final class RecordedBench {
             run.submissions(),
             run.admitMs(),
             run.dues(),
-            Audit.ofEveryAnswer(load.workload(), transcript, run.dues(), check::check),
+            audit,
             run.readings(),
             run.operators().audience().clients(),
             run.operators().audience().moves(),
@@ -186,9 +222,9 @@ public final class RecordedBench {
         Scorecard.FORMAT,
         settings.title() + (seals.isRough() ? ", rough fleet" : ", smooth fleet"),
         true,
-        cores.cores().size() + " cores, Java " + Runtime.version().feature(),
-        cores.roles().count(),
-        Stream.concat(Check.promises(outcome, figures).stream(), Stream.of(check.extent()))
+        Runtime.getRuntime().availableProcessors() + " cores, Java " + Runtime.version().feature(),
+        load.members().size(),
+        Stream.concat(Check.promises(outcome, figures).stream(), extent.stream())
             .toList(),
         scenario.recordedCriteria(outcome, figures),
         figures);
@@ -234,16 +270,28 @@ public final class RecordedBench {
         .toList();
   }
 
+  private static Playlist requireInForce(List<Submission> submissions, Playlist playlist)
+      throws IOException {
+    if (firstEpochOfAll(submissions) > playlist.firstEpoch()) {
+      throw new IOException("the queries came into force after the epoch in which the players begin");
+    }
+    return playlist;
+  }
+
+  private static long firstEpochOfAll(List<Submission> submissions) {
+    return submissions.stream()
+        .filter(Submission::isAdmitted)
+        .mapToLong(each -> requireNonNull(each.saved()).firstEpoch())
+        .reduce(0, Math::max);
+  }
+
   private Playlist startPlayers(Cluster cluster, List<Submission> submissions) throws IOException {
     settings.progress().accept("connecting " + load.workload().switches() + " switches");
     cluster.restart(
         cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new));
     cluster.awaitHealthy();
     long firstEpoch =
-        submissions.stream()
-            .filter(Submission::isAdmitted)
-            .mapToLong(each -> requireNonNull(each.saved()).firstEpoch())
-            .reduce(Epochs.at(System.currentTimeMillis() + Epochs.DEADLINE_MS) + 1, Math::max);
+        Math.max(firstEpochOfAll(submissions), Epochs.at(System.currentTimeMillis() + Epochs.DEADLINE_MS) + 1);
     Playlist playlist =
         load.event()
             .map(
@@ -265,7 +313,7 @@ public final class RecordedBench {
     long firstEpoch = playlist.firstEpoch() + settings.warmUpEpochs();
     WallClock.until(Epochs.startMs(playlist.firstEpoch()) + Epochs.DEADLINE_MS);
     for (LabProcess player : cluster.switchProcesses()) {
-      if (cluster.handle(player.name()).isEmpty()) {
+      if (players instanceof Here && cluster.handle(player.name()).isEmpty()) {
         throw new IOException("a player has stopped: see " + player.log());
       }
     }

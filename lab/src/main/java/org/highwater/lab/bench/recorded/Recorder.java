@@ -2,6 +2,7 @@ package org.highwater.lab.bench.recorded;
 
 import static java.util.Objects.requireNonNull;
 
+import org.highwater.core.flow.Hashing;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -67,21 +68,28 @@ final class Recorder {
       plan = admit(TrafficPreview.run(fleet, workload, FIRST_QUERIED_EPOCH, planOf(List.of())));
       record(fleet, FleetRecording.FIRST_CALM_EPOCH, plan, directory);
     } else {
-      plan = admit(trafficWithoutQueries());
+      plan = admit();
       for (int pass = 0; pass < passes; pass++) {
-        record(fleet(pass), FIRST_QUERIED_EPOCH, plan, directory);
+        record(new FleetPart(pass, passes), plan, directory);
       }
     }
     FleetRecording.writePlan(directory, plan);
   }
 
+  Plan admit() {
+    return admit(trafficWithoutQueries());
+  }
+
+  void record(FleetPart part, Plan plan, Path directory) throws IOException {
+    record(fleet(part), FIRST_QUERIED_EPOCH, plan, directory);
+  }
+
   private void record(VirtualFleet fleet, long firstEpoch, Plan plan, Path directory)
       throws IOException {
     progress.accept(
-        "recording %d of %d queries on %,d of %,d switches"
+        "recording %d queries on %,d of %,d switches"
             .formatted(
                 plan.queries().size(),
-                load.offered().size(),
                 fleet.switches.size(),
                 workload.switches()));
     fleet.tuner.setMergeCapacity(
@@ -98,7 +106,8 @@ final class Recorder {
   private List<TrafficStats> trafficWithoutQueries() {
     List<TrafficStats> stats = new ArrayList<>();
     for (int pass = 0; pass < passes; pass++) {
-      VirtualFleet fleet = fleet(pass);
+      progress.accept("counting the traffic of part %d of %d".formatted(pass + 1, passes));
+      VirtualFleet fleet = fleet(new FleetPart(pass, passes));
       for (long epoch = 0; epoch < FIRST_QUERIED_EPOCH; epoch++) {
         run(fleet, epoch, planOf(List.of()));
         fleet.switches.forEach(each -> stats.add(requireNonNull(each.stats)));
@@ -153,8 +162,10 @@ final class Recorder {
     return new Plan(queries.size() + 1L, 1, 0, secret, workload.switches(), queries);
   }
 
-  private VirtualFleet fleet(int pass) {
-    return new VirtualFleet(workload, passes, pass, Policy.OURS, random.split());
+  /** Parts that are recorded by different processes must not draw the same numbers. */
+  private VirtualFleet fleet(FleetPart part) {
+    SplittableRandom own = new SplittableRandom(Hashing.draw(random.nextLong(), part.index()));
+    return new VirtualFleet(workload, part.count(), part.index(), Policy.OURS, own);
   }
 
   private void run(VirtualFleet fleet, long epoch, Plan plan) {

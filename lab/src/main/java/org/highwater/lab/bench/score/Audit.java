@@ -1,5 +1,9 @@
 package org.highwater.lab.bench.score;
 
+import static java.util.Objects.requireNonNull;
+import java.util.function.LongUnaryOperator;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,17 +47,55 @@ public final class Audit {
 
   public static Audit of(
       Workload workload, Transcript transcript, List<ExpectedAnswer> dues, Duration limit) {
+    return of(workload, LongUnaryOperator.identity(), transcript, dues, limit);
+  }
+
+  /**
+   * @param trafficEpoch from an epoch of the run to the workload's, which differ if it is recorded
+   */
+  public static Audit of(
+      Workload workload,
+      LongUnaryOperator trafficEpoch,
+      Transcript transcript,
+      List<ExpectedAnswer> dues,
+      Duration limit) {
     Audit audit = new Audit(workload);
     List<Claim> claims = audit.checkForms(transcript, dues);
-    audit.note(PlantedCheck.check(workload, claims));
+    audit.note(checkAs(trafficEpoch, claims, all -> PlantedCheck.check(workload, all)));
     long deadlineNanos = System.nanoTime() + limit.toNanos();
     List<List<Claim>> rounds = audit.rounds(dues, claims);
     for (int i = 0; i < rounds.size() && System.nanoTime() - deadlineNanos < 0; i++) {
-      audit.note(Oracle.of(workload).check(rounds.get(i)));
+      audit.note(checkAs(trafficEpoch, rounds.get(i), Oracle.of(workload)::check));
       audit.exactly += rounds.get(i).size();
       audit.exactEpochs.add(rounds.get(i).get(0).answer().epoch());
     }
     return audit;
+  }
+
+  /** Checks each claim as if it were of the epoch whose traffic it had. */
+  private static List<Wrong> checkAs(
+      LongUnaryOperator trafficEpoch, List<Claim> claims, Function<List<Claim>, List<Wrong>> check) {
+    Map<Claim, Claim> originals = new IdentityHashMap<>();
+    for (Claim claim : claims) {
+      long epoch = trafficEpoch.applyAsLong(claim.answer().epoch());
+      originals.put(epoch == claim.answer().epoch() ? claim : movedTo(epoch, claim), claim);
+    }
+    return check.apply(List.copyOf(originals.keySet())).stream()
+        .map(found -> new Wrong(requireNonNull(originals.get(found.claim())), found.faults()))
+        .sorted(Comparator.comparingLong((Wrong found) -> found.claim().answer().epoch()).thenComparingLong(found -> found.claim().answer().query()))
+        .toList();
+  }
+
+  /** Only for an answer over one epoch. */
+  private static Claim movedTo(long epoch, Claim claim) {
+    Answer read = claim.answer();
+    return new Claim(
+        claim.query(),
+        new Answer(
+            read.query(), epoch, read.revision(), read.status(), read.reason(), read.publishedAtMs(),
+            read.late(), read.contributors(), read.missing(), read.total(), read.threshold(),
+            read.epsilon(), read.delta(), read.keys(), read.traffic(), read.lists(), read.sampled(),
+            read.version(), epoch, Map.of(), read.unlistedUpper()));
   }
 
   /** With a check that is fast enough to take every answer whole, but for windows. */
