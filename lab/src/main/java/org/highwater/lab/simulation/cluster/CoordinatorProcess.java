@@ -54,6 +54,8 @@ public final class CoordinatorProcess {
   /** As its configuration gives it at its next start. */
   TimeBudget timeBudget = TimeBudget.DEFAULT;
 
+  boolean votes = true;
+
   /** Empty for the default site. */
   String site = "";
 
@@ -98,7 +100,7 @@ public final class CoordinatorProcess {
         .setLog(host.name() + ":log")
         .setPeer(host.name() + ":peers")
         .setSwitches(host.name() + ":switches")
-        .setVoter(true)
+        .setVoter(votes)
         .setSite(site)
         .build();
   }

@@ -40,7 +40,12 @@ public enum Scenario {
   TOTALS_AND_RANKS(1),
 
   /** As {@link #SITES}, with round trips of up to 300 ms. */
-  FAR_SITES(1);
+  FAR_SITES(1),
+  /**
+   * As {@link #SITES}, in five sites of three coordinators, of which one votes. The system property
+   * {@code highwater.simulation.layout} gives another size, such as {@code 10x4}.
+   */
+  MANY_SITES(1);
 
   /** How many times its usual traffic a busy switch has in a storm. */
   final int stormFactor;
@@ -62,6 +67,6 @@ public enum Scenario {
   }
 
   public boolean hasSites() {
-    return this == SITES || this == FAR_SITES;
+    return this == SITES || this == FAR_SITES || this == MANY_SITES;
   }
 }

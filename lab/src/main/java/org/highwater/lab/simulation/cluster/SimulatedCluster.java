@@ -29,7 +29,21 @@ import org.highwater.wire.tls.Identity;
 public final class SimulatedCluster {
   static final String TOKEN_SHA256 = "ab".repeat(32);
 
-  private static final int SITES = 3;
+  private static final int MOST_VOTERS = 5;
+
+  /** How many sites and coordinators there are. The first coordinators are the voters. */
+  private record Layout(int sites, int coordinators) {
+    static Layout of(Scenario scenario, SplittableRandom random) {
+      if (scenario != Scenario.MANY_SITES) {
+        return new Layout(3, random.nextInt(3) == 0 ? MOST_VOTERS : 3);
+      }
+      String[] size = System.getProperty("highwater.simulation.layout", "5x3").split("x", 2);
+      int sites = Integer.parseInt(size[0]);
+      return new Layout(sites, sites * Integer.parseInt(size[1]));
+    }
+  }
+
+  private final int sites;
 
   /**
    * Another number gives every seed other delays, and leaves its cluster, traffic and faults alone.
@@ -45,6 +59,8 @@ public final class SimulatedCluster {
   public final Observations seen;
   public final Traffic traffic;
   public final List<CoordinatorProcess> coordinators = new ArrayList<>();
+
+  public final List<Host> voters;
 
   /** By id. */
   public final List<Host> switches = new ArrayList<>();
@@ -65,18 +81,22 @@ public final class SimulatedCluster {
             random.nextInt(12) == 0,
             random.nextInt(10) == 0);
     sources = traffic::sourceOf;
-    List<Host> voters =
-        IntStream.range(0, random.nextInt(3) == 0 ? 5 : 3)
+    Layout layout = Layout.of(scenario, random);
+    sites = layout.sites();
+    List<Host> hosts =
+        IntStream.range(0, layout.coordinators())
             .mapToObj(
                 i ->
                     new Host(
                         Identity.Role.COORDINATOR, "coordinator-" + i, timeline, random.split()))
             .toList();
+    voters = hosts.stream().limit(MOST_VOTERS).toList();
     consensus = new ConsensusModel(timeline, network, forDelays(random), voters, seen);
-    for (Host host : voters) {
+    for (Host host : hosts) {
       coordinators.add(new CoordinatorProcess(host, network, consensus, seen, forDelays(random)));
+      coordinators.getLast().votes = voters.contains(host);
       if (scenario.hasSites()) {
-        coordinators.getLast().site = Sites.name(voters.indexOf(host) % SITES);
+        coordinators.getLast().site = Sites.name(hosts.indexOf(host) % sites);
       }
       timeline.after(random.nextInt(300), host::start);
     }
@@ -101,8 +121,8 @@ public final class SimulatedCluster {
     int mostOneWayMs =
         (scenario == Scenario.FAR_SITES ? TimeBudget.MAX_ROUND_TRIP_MS : 120) / 2
             - network.latencyMs();
-    for (int one = 0; one < SITES; one++) {
-      for (int other = one + 1; other < SITES; other++) {
+    for (int one = 0; one < sites; one++) {
+      for (int other = one + 1; other < sites; other++) {
         int oneWayMs = random.nextInt(mostOneWayMs / 4, mostOneWayMs + 1);
         for (Host from : site(one)) {
           for (Host to : site(other)) {
@@ -122,14 +142,14 @@ public final class SimulatedCluster {
         .flatMap(
             hosts ->
                 IntStream.range(0, hosts.size())
-                    .filter(i -> i % SITES == number)
+                    .filter(i -> i % sites == number)
                     .mapToObj(hosts::get))
         .toList();
   }
 
   /** All hosts in this coordinator's site. */
   public List<Host> siteOf(Host coordinator) {
-    return site(coordinatorHosts().indexOf(coordinator) % SITES);
+    return site(coordinatorHosts().indexOf(coordinator) % sites);
   }
 
   /**

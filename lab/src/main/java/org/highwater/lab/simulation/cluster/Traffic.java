@@ -53,6 +53,7 @@ public final class Traffic {
     this.switches =
         switch (scenario) {
           case FLOODS -> 24;
+          case MANY_SITES -> 20;
           case FLOODED_FLEET -> 3_000;
           default -> switches;
         };
@@ -77,7 +78,7 @@ public final class Traffic {
   private boolean isBusy(int device, long epoch) {
     boolean stormy = hasStorm && epoch >= STORM_EPOCH && epoch < STORM_EPOCH + STORM_EPOCHS;
     return switch (scenario) {
-      case STANDARD, SITES, FAR_SITES, WINDOWS, CHANGES, TOTALS_AND_RANKS ->
+      case STANDARD, SITES, FAR_SITES, MANY_SITES, WINDOWS, CHANGES, TOTALS_AND_RANKS ->
           (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
       case FULL_UPLINKS, TENFOLD_STORM, FULL_LINKS -> device < 2;
       case FLOODS, FLOODED_FLEET -> false;

@@ -105,6 +105,7 @@ public final class Uplinks implements Network.Tap {
   public long lastLateFrameMs;
 
   private final Timeline timeline;
+  private long coordinatorsSentBytes;
   private final Map<Host, Use> uses = new HashMap<>();
   private final Map<Host, Use> arrived = new HashMap<>();
   private final Map<Connection, Long> incarnations = new HashMap<>();
@@ -142,6 +143,11 @@ public final class Uplinks implements Network.Tap {
     }
   }
 
+  /** To each other and to switches, before TLS. */
+  public long coordinatorsSentBytes() {
+    return coordinatorsSentBytes;
+  }
+
   @Override
   public void sent(Host from, byte[] message) {
     if (isSwitch(from)) {
@@ -149,6 +155,8 @@ public final class Uplinks implements Network.Tap {
       int encrypted = plain + RECORD_OVERHEAD * (1 + plain / RECORD_BYTES);
       of(from)
           .add(timeline.nowMs(), encrypted + SEGMENT_OVERHEAD * (1 + encrypted / SEGMENT_BYTES));
+    } else {
+      coordinatorsSentBytes += message.length;
     }
   }
 

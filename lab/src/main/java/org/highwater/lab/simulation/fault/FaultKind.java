@@ -98,6 +98,10 @@ public enum FaultKind {
     return single;
   }
 
+  public boolean isOfASite() {
+    return this == CUT_SITE || this == CUT_SITES_ONE_WAY;
+  }
+
   /** Whether the hosts lose what they hold in memory. */
   public boolean kills() {
     return name().startsWith("KILL");

@@ -2,6 +2,7 @@ package org.highwater.lab.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import org.highwater.lab.simulation.cluster.Scenario;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -93,7 +94,12 @@ public final class Evidence {
   }
 
   boolean leaveAMajority(List<Fault> faults) {
-    return Faults.failures(faults) <= cluster.coordinators.size() / 2;
+    // Where most coordinators have no vote, a site is no more than a voter. It may fail alone.
+    boolean isOneSite =
+        cluster.scenario == Scenario.MANY_SITES
+            && faults.stream().filter(fault -> fault.failures() > 0).count() == 1
+            && faults.stream().anyMatch(fault -> fault.kind().isOfASite());
+    return isOneSite || Faults.failures(faults) <= cluster.voters.size() / 2;
   }
 
   Question.Truth truth(Question question, CountedReports reports) {
