@@ -1,5 +1,9 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.function.LongPredicate;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -21,6 +25,9 @@ import org.highwater.wire.message.LinkState;
  * is blamed by several observers. It is a pure function of those statements, so coordinators that
  * have heard the same agree without a vote. While they disagree, a merge may be repeated, but no
  * answer can be wrong.
+ *
+ * <p>Late links are explained by as many coordinators as may fail, or by one site, however many
+ * aggregators that has. A site uses up the tolerance of its voters, and at least one failure.
  *
  * @param members the aggregators among those that are working
  * @param working by name; empty if no majority of the voters can work together
@@ -71,22 +78,20 @@ public record MembershipView(
     long gone = gone(all, names, states, voters);
     // The failures that are tolerated are a share of the voters, which no other may use up.
     long down = gone & ~voters;
-    int more = tolerated - Long.bitCount(gone & voters);
+    Tolerance tolerance = new Tolerance(tolerated, voters, sitesOf(all), down);
     boolean congested =
-        recent.covers(gone, more).isEmpty()
+        recent.coversWithin(gone, tolerance).isEmpty()
             || stating(names, states, LoadMonitor::isCpuBound).count() > Math.max(1, tolerated);
     Optional<Long> cover =
         congested
             ? new Graph(names, states, LinkState::getSilentList)
-                .covers(gone, names.size() - 1).stream()
-                    .filter(set -> leavesMajority(all, set))
+                .covers(gone, voters, set -> leavesMajority(all, set)).stream()
                     .min(likeliestFaultFirst)
-            : late.covers(gone, more).stream().min(likeliestFaultFirst);
+            : late.coversWithin(gone, tolerance).stream().min(likeliestFaultFirst);
     if (cover.isEmpty()) {
       return NONE;
     }
     long out = cover.get();
-    List<Long> requests = new ArrayList<>();
     if (!congested) {
       // Without the log it would fail every merge, so it stays only if the majority needs it.
       for (long behind :
@@ -95,15 +100,16 @@ public record MembershipView(
               .toList()) {
         out |= leavesMajority(all, out | behind) ? behind : 0;
       }
-      stating(names, states, asksFor(LinkState.Absence.HOLD_DOWN))
-          .sorted(likeliestFaultFirst)
-          .forEach(requests::add);
+      for (long resting :
+          stating(names, states, asksFor(LinkState.Absence.HOLD_DOWN))
+              .sorted(likeliestFaultFirst)
+              .toList()) {
+        out |= tolerance.allows(out | resting) ? resting : 0;
+      }
       // All or none: where several are short of processors, taking turns would only move switches.
-      requests.add(
-          stating(names, states, asksFor(LinkState.Absence.RELIEF)).reduce(0L, (a, b) -> a | b));
-    }
-    for (long request : requests) {
-      out |= Long.bitCount((out | request) & ~down) <= tolerated ? request : 0;
+      long relieved =
+          stating(names, states, asksFor(LinkState.Absence.RELIEF)).reduce(0L, (a, b) -> a | b);
+      out |= tolerance.allowsSingly(out | relieved) ? relieved : 0;
     }
     return new MembershipView(
         namesIn(names, aggregators & ~out),
@@ -120,11 +126,11 @@ public record MembershipView(
   List<Member> excludedByMajority(List<Member> all, Collection<LinkState> states) {
     List<String> names = all.stream().map(Member::name).toList();
     List<Member> excluded = new ArrayList<>();
-    for (Member member : all) {
+    for (Member member : all.stream().filter(each -> !contains(each.name())).toList()) {
       long agreeing =
           stating(names, states, state -> state.getExcludedList().contains(member.name()))
               .reduce(0L, (a, b) -> a | b);
-      if (!contains(member.name()) && leavesMajority(all, ~agreeing)) {
+      if (leavesMajority(all, ~agreeing)) {
         excluded.add(member);
       }
     }
@@ -173,7 +179,37 @@ public record MembershipView(
   }
 
   private static long bitOf(List<String> names, String name) {
-    return names.contains(name) ? 1L << names.indexOf(name) : 0;
+    int index = Collections.binarySearch(names, name);
+    return index < 0 ? 0 : 1L << index;
+  }
+
+  private static Collection<Long> sitesOf(List<Member> all) {
+    Map<String, Long> bySite = new TreeMap<>();
+    for (int i = 0; i < all.size(); i++) {
+      bySite.merge(all.get(i).site(), 1L << i, Long::sum);
+    }
+    return bySite.values();
+  }
+
+  /**
+   * Which sets of coordinators may be out together.
+   *
+   * @param down those without a vote that are gone, and so use up nothing
+   */
+  private record Tolerance(int failures, long voters, Collection<Long> sites, long down) {
+    boolean allowsSingly(long set) {
+      return Long.bitCount(set & ~down) <= failures;
+    }
+
+    boolean allows(long set) {
+      for (long site : sites) {
+        int ofSite = Math.max(1, Long.bitCount(site & voters));
+        if (ofSite + Long.bitCount(set & ~site & ~down) <= failures) {
+          return true;
+        }
+      }
+      return allowsSingly(set);
+    }
   }
 
   private static List<String> namesIn(List<String> names, long set) {
@@ -182,6 +218,13 @@ public record MembershipView(
 
   /** Links of which either end complains. Sets of coordinators are bit masks. */
   private static final class Graph {
+    /**
+     * The search can take exponential time, as when 64 coordinators lose each other in pairs. It
+     * ends after so many steps, which take about a millisecond and are enough for any 15.
+     */
+    private static final int MOST_STEPS = 4_000;
+
+    private int stepsLeft;
     private final long[] accused;
     private final long[] neighbours;
 
@@ -190,9 +233,9 @@ public record MembershipView(
       accused = new long[names.size()];
       neighbours = new long[names.size()];
       for (LinkState state : states) {
-        int from = names.indexOf(state.getName());
+        int from = Collections.binarySearch(names, state.getName());
         for (String peer : peers.apply(state)) {
-          int to = names.indexOf(peer);
+          int to = Collections.binarySearch(names, peer);
           if (from >= 0 && to >= 0) {
             accused[from] |= 1L << to;
             neighbours[from] |= 1L << to;
@@ -219,27 +262,45 @@ public record MembershipView(
       return count;
     }
 
+    List<Long> coversWithin(long given, Tolerance tolerance) {
+      return covers(given, tolerance.voters(), tolerance::allows);
+    }
+
     /**
-     * Sets of those given and at most so many more that touch every link. All the smallest are
-     * among them.
+     * Sets with those given that touch every link. All the smallest are among them, unless there
+     * are too many.
+     *
+     * @param allowed holds for every part of a set for which it holds
      */
-    List<Long> covers(long given, int more) {
+    List<Long> covers(long given, long voters, LongPredicate allowed) {
       List<Long> found = new ArrayList<>();
-      extend(given, Long.bitCount(given) + more, found);
+      stepsLeft = MOST_STEPS;
+      extend(given, voters, allowed, found);
       return found;
     }
 
-    /** A cover has either a coordinator, or all of its neighbours. */
-    private void extend(long set, int maxSize, List<Long> found) {
-      if (Long.bitCount(set) > maxSize) {
+    /**
+     * A cover has either a coordinator, or all of its neighbours. Voters are decided first, so that
+     * a lost majority shows early, and then those with the most links, so that small covers do.
+     */
+    private void extend(long set, long voters, LongPredicate allowed, List<Long> found) {
+      if (stepsLeft-- <= 0 || !allowed.test(set)) {
         return;
       }
+      int next = -1;
+      int highest = 0;
       for (int i = 0; i < neighbours.length; i++) {
-        if ((set >>> i & 1) == 0 && (neighbours[i] & ~set) != 0) {
-          extend(set | 1L << i, maxSize, found);
-          extend(set | neighbours[i], maxSize, found);
-          return;
+        int links = (set >>> i & 1) == 0 ? Long.bitCount(neighbours[i] & ~set) : 0;
+        int rank = links > 0 && (voters >>> i & 1) != 0 ? Long.SIZE + links : links;
+        if (rank > highest) {
+          next = i;
+          highest = rank;
         }
+      }
+      if (next >= 0) {
+        extend(set | 1L << next, voters, allowed, found);
+        extend(set | neighbours[next], voters, allowed, found);
+        return;
       }
       found.add(set);
     }

@@ -97,6 +97,8 @@ final class Peer implements Connection.Listener {
 
   long statsAcknowledged;
 
+  final HeartbeatNews news = new HeartbeatNews();
+
   private final Greeting greeting;
   private final Clock clock;
   private final Consumer<Peer> onReset;
@@ -160,6 +162,7 @@ final class Peer implements Connection.Listener {
     merges.acknowledged = merges.sent;
     spares.acknowledged = spares.sent;
     replication.rewind();
+    news.onDisconnect();
     if (wasOpen) {
       onReset.accept(this);
     }
@@ -228,6 +231,7 @@ final class Peer implements Connection.Listener {
   /** Adds this node's acknowledgements. */
   void sendHeartbeat(PeerHeartbeat.Builder heartbeat, long now) {
     if (isOpen()) {
+      news.shorten(heartbeat);
       heartbeat.setHears(incarnation).setHeardSentMs(heardSentMs).setHeardAgoMs(now - heardMs);
       heartbeat.setSpareNumber(spareNumber).setMergeNumber(mergeNumber).setStatsNumber(statsNumber);
       heartbeat.setRepairing(replication.isRepairing());

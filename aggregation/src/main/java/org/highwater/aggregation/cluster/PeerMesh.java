@@ -62,6 +62,9 @@ public final class PeerMesh implements Connection.Listener {
   /** On full links repairs may never end, so a start waits no longer for them. By judgement. */
   private static final int REPAIR_WAIT_MS = 10_000;
 
+  /** Merges are started by the first aggregator of the view, or the next while those fail. */
+  private static final int TOLD_AT_ONCE = 5;
+
   /** What the rest of the report path hears from its peers. */
   public interface Listener {
     void onHeartbeat(String peer, PeerHeartbeat heartbeat);
@@ -294,6 +297,21 @@ public final class PeerMesh implements Connection.Listener {
 
   /** Adds what the mesh itself has to say, and sends it to every peer. */
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
+    sendHeartbeats(common, List.of());
+  }
+
+  /**
+   * Sends an extra heartbeat to the aggregators that may have to start a merge. In a close there is
+   * such news at every tick, so the others get only the newest, with the next regular heartbeat.
+   */
+  public void sendHoldings(List<Holding> changes) {
+    List<String> aggregators = view().members();
+    sendHeartbeats(
+        PeerHeartbeat.newBuilder().addAllHoldings(changes),
+        aggregators.subList(Math.min(TOLD_AT_ONCE, aggregators.size()), aggregators.size()));
+  }
+
+  private void sendHeartbeats(PeerHeartbeat.Builder common, List<String> toldLater) {
     long now = clock.monotonicMs();
     disks.describe(common);
     if (hasSites) {
@@ -301,10 +319,17 @@ public final class PeerMesh implements Connection.Listener {
     }
     time.describe(common.setIncarnation(incarnation));
     LinkState own = statements.own().toBuilder().setSentMs(now).build();
+    PeerHeartbeat forAll = common.addLinks(own).build();
+    // These are told only once.
+    boolean concernsAll = forAll.hasSwitchClocks() || forAll.getRoundTripsMsCount() > 0;
     for (Peer peer : peers.values()) {
-      // Relayed statements are most of a heartbeat, which matters on paced links.
-      statements.relay(peer.member.name(), areLinksPaced(), now, common.clearLinks().addLinks(own));
-      peer.sendHeartbeat(common, now);
+      if (!concernsAll && toldLater.contains(peer.member.name())) {
+        peer.news.putOff(forAll.getHoldingsList());
+      } else {
+        PeerHeartbeat.Builder heartbeat = forAll.toBuilder();
+        statements.relay(peer.member.name(), areLinksPaced(), now, heartbeat);
+        peer.sendHeartbeat(heartbeat, now);
+      }
     }
   }
 
@@ -595,7 +620,7 @@ public final class PeerMesh implements Connection.Listener {
         peer.statsNumber = parsed.getNumber();
         listener.onStats(parsed.getStats().getStatsList());
       } else {
-        onHeartbeat(peer, parsed.getHeartbeat());
+        onHeartbeat(peer, peer.news.complete(parsed.getHeartbeat()));
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.cluster;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,7 @@ import org.highwater.wire.message.PeerHeartbeat;
 
 /**
  * The latest {@link LinkState} of every coordinator, this one's too. A peer's comes in its own
- * heartbeats, or in a third coordinator's, so that two who have lost only each other still agree.
+ * heartbeats, or in a voter's, so that two who have lost only each other still agree.
  */
 final class Statements {
   /** A coordinator that has stopped is known to be quiet a little before its links are late. */
@@ -24,9 +26,11 @@ final class Statements {
   private final Map<String, Heard> byPeer = new TreeMap<>();
   private LinkState own = LinkState.getDefaultInstance();
   private int failuresTolerated;
+  private Set<String> voters = Set.of();
 
   void setMembers(List<Member> members) {
     byPeer.keySet().retainAll(members.stream().map(Member::name).toList());
+    voters = members.stream().filter(Member::voter).map(Member::name).collect(toSet());
     failuresTolerated = Placement.failuresTolerated(members);
   }
 
@@ -112,18 +116,28 @@ final class Statements {
   }
 
   /**
-   * Adds the statements that this node passes on to that peer.
+   * Adds the statements that this node passes on to that peer. Only voters pass any on, since a
+   * coordinator that no voter hears is out of the view anyway. Among themselves they pass on their
+   * own at all times, so that a majority agrees as soon as a link breaks. Any other goes only to a
+   * peer that has called its link to the author late. So a calm cluster's statements grow with the
+   * square of its members, and not with the cube.
    *
-   * @param onlyLacked whether to leave out those of peers to which its own link is not late
+   * @param onlyLacked whether the voters' statements wait for a late link too
    */
   void relay(String to, boolean onlyLacked, long now, PeerHeartbeat.Builder heartbeat) {
+    if (!voters.contains(own.getName())) {
+      return;
+    }
     Heard receiver = byPeer.get(to);
+    boolean amongVoters = !onlyLacked && voters.contains(to);
     for (Heard heard : byPeer.values()) {
       String name = heard.state().getName();
       if (heard.direct()
           && !name.equals(to)
           && now - heard.atMs() < TimeBudget.SILENCE_MS
-          && (!onlyLacked || receiver == null || receiver.state().getLateList().contains(name))) {
+          && (receiver == null
+              || (amongVoters && voters.contains(name))
+              || receiver.state().getLateList().contains(name))) {
         heartbeat.addLinks(heard.state());
       }
     }

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.report;
 
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -46,9 +48,14 @@ final class FleetRegistry implements Fleet {
   /** Too old to be taken for fresh, whatever the switch's wait for exports. */
   private static final int RESTORED_AGE_EPOCHS = TrafficStats.MAX_FRESH_EPOCHS + 1;
 
-  private record Homes(BitSet switches, long heardMs) {}
+  /** A set is read only when it differs from the last, since a large fleet's has thousands of ranges. */
+  private record Told(ByteString written, BitSet switches, long heardMs) {
+    static Told of(ByteString written, @Nullable Told last, long nowMs) {
+      boolean same = last != null && last.written().equals(written);
+      return new Told(written, same ? last.switches() : SwitchSets.read(written), nowMs);
+    }
+  }
 
-  private record Named(BitSet switches, long heardMs) {}
 
   private final Clock clock;
   private final PeerMesh mesh;
@@ -56,8 +63,11 @@ final class FleetRegistry implements Fleet {
   private final SlowSwitches slow;
   private final PlanDelivery delivery;
   private final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
-  private final Deque<Named> named = new ArrayDeque<>();
-  private final Map<String, Homes> homes = new ConcurrentHashMap<>();
+
+  /** By coordinator, the different sets that it has lately named as keeping up. */
+  private final Map<String, Deque<Told>> named = new HashMap<>();
+
+  private final Map<String, Told> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
 
   /**
@@ -96,18 +106,19 @@ final class FleetRegistry implements Fleet {
   void hear(String coordinator, PeerHeartbeat heartbeat) {
     long now = clock.monotonicMs();
     if (heartbeat.getHasSwitches()) {
-      Homes before = homes.get(coordinator);
+      Told before = homes.get(coordinator);
       if (before == null || now - before.heardMs() > TimeBudget.EXPIRY_MS) {
         askAtMs = Long.MIN_VALUE;
       }
-      BitSet switches = SwitchSets.read(heartbeat.getSwitches());
-      homes.put(coordinator, new Homes(switches, now));
-      delivery.hear(coordinator, switches, heartbeat);
+      Told atHome = Told.of(heartbeat.getSwitches(), before, now);
+      homes.put(coordinator, atHome);
+      delivery.hear(coordinator, atHome.switches(), heartbeat);
       slow.hear(coordinator, heartbeat);
-      named.add(new Named(SwitchSets.read(heartbeat.getKeepingUp()), now));
-      while (now - named.peek().heardMs() > TimeBudget.EXPIRY_MS) {
-        named.poll();
-      }
+      Deque<Told> sets = named.computeIfAbsent(coordinator, _ -> new ArrayDeque<>());
+      Told keepingUp = Told.of(heartbeat.getKeepingUp(), sets.peekLast(), now);
+      sets.removeIf(
+          each -> now - each.heardMs() > TimeBudget.EXPIRY_MS || each.written().equals(keepingUp.written()));
+      sets.add(keepingUp);
     }
   }
 
@@ -182,7 +193,8 @@ final class FleetRegistry implements Fleet {
   BitSet keepingUpWithin(int ms) {
     long sinceMs = clock.monotonicMs() - ms;
     BitSet switches = new BitSet();
-    named.stream()
+    named.values().stream()
+        .flatMap(Deque::stream)
         .filter(each -> each.heardMs() >= sinceMs)
         .forEach(each -> switches.or(each.switches()));
     return switches;
@@ -250,13 +262,13 @@ final class FleetRegistry implements Fleet {
 
   /** However long ago that coordinator was last heard. */
   BitSet lastSwitchesAt(String coordinator) {
-    Homes last = homes.get(coordinator);
+    Told last = homes.get(coordinator);
     return last == null ? new BitSet() : last.switches();
   }
 
   /** The switches whose home it is. Not a copy. */
   BitSet switchesAt(String coordinator) {
-    Homes last = homes.get(coordinator);
+    Told last = homes.get(coordinator);
     return last == null || clock.monotonicMs() - last.heardMs() > TimeBudget.EXPIRY_MS
         ? new BitSet()
         : last.switches();

@@ -441,7 +441,10 @@ public final class ReportNode {
     changes.forEach(holding -> locations.onHolding(name, holding));
     boolean due = now - heartbeatMs >= TimeBudget.HEARTBEAT_MS;
     boolean delivered = ingest.hasDeliveredMore();
-    if (!due && !viewChanged && !delivered && changes.isEmpty()) {
+    if (!due && !viewChanged && !delivered) {
+      if (!changes.isEmpty()) {
+        mesh.sendHoldings(changes);
+      }
       return;
     }
     PeerHeartbeat.Builder heartbeat = PeerHeartbeat.newBuilder().addAllHoldings(changes);

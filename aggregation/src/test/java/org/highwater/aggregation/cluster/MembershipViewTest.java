@@ -2,6 +2,8 @@ package org.highwater.aggregation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -233,6 +235,82 @@ class MembershipViewTest {
     assertThat(states)
         .filteredOn(state -> view.contains(state.getName()))
         .allMatch(state -> state.getSilentList().stream().noneMatch(view::contains));
+  }
+
+  @Example
+  void aWholeSiteIsOutAsSoonAsItsLinksAreLate() {
+    MembershipView view = viewOfSites(linksToSiteZero(LinkState.Builder::addAllLate), 4);
+
+    assertThat(view.congested()).isFalse();
+    assertThat(view.blamed()).containsExactlyElementsOf(site(0, 4));
+    assertThat(view.members()).hasSize(16);
+  }
+
+  @Example
+  void aSiteThatHasJustReturnedIsNoSignOfCongestionAndRestsAsAWhole() {
+    List<LinkState> states = linksToSiteZero((state, _) -> state);
+    for (String name : site(0, 4)) {
+      states.add(LinkState.newBuilder().setName(name).setAsksFor(Absence.HOLD_DOWN).build());
+    }
+    MembershipView view = viewOfSites(states, 4);
+
+    assertThat(view.congested()).isFalse();
+    assertThat(view.members()).hasSize(16).doesNotContainAnyElementsOf(site(0, 4));
+  }
+
+  @Example
+  void lateLinksToTwoLargeSitesAreCongestion() {
+    List<LinkState> states = new ArrayList<>();
+    for (LinkState state : linksToSiteZero(LinkState.Builder::addAllLate)) {
+      states.add(state.toBuilder().addAllLate(site(1, 4)).addAllRecentlyLate(site(1, 4)).build());
+    }
+    states.removeIf(state -> site(1, 4).contains(state.getName()));
+
+    assertThat(viewOfSites(states, 4).congested()).isTrue();
+  }
+
+  /** They have 2^30 smallest covers. */
+  @Example
+  void sixtyCoordinatorsThatLoseEachOtherInPairsGetAView() {
+    List<String> names = IntStream.range(0, 5).mapToObj(at -> site(at, 12)).flatMap(List::stream).toList();
+    List<LinkState> states = new ArrayList<>();
+    for (int i = 0; i < names.size(); i++) {
+      String other = names.get(i ^ 1);
+      states.add(
+          LinkState.newBuilder().setName(names.get(i)).addLate(other).addRecentlyLate(other).addSilent(other).build());
+    }
+    MembershipView view = viewOfSites(states, 12);
+
+    assertThat(view.members()).hasSize(30);
+    assertThat(states).allMatch(state -> view.contains(state.getName()) != view.contains(state.getSilent(0)));
+  }
+
+  /** What the other four sites of four say, if their links to the first were lately late. */
+  private static List<LinkState> linksToSiteZero(
+      BiFunction<LinkState.Builder, List<String>, LinkState.Builder> besides) {
+    List<LinkState> states = new ArrayList<>();
+    for (int at = 1; at < 5; at++) {
+      for (String name : site(at, 4)) {
+        LinkState.Builder state = LinkState.newBuilder().setName(name).addAllRecentlyLate(site(0, 4));
+        states.add(besides.apply(state, site(0, 4)).build());
+      }
+    }
+    return states;
+  }
+
+  private static List<String> site(int number, int size) {
+    return IntStream.range(0, size).mapToObj(i -> "%d-%02d".formatted(number, i)).toList();
+  }
+
+  /** Of five sites, in each of which the first coordinator votes. */
+  private static MembershipView viewOfSites(List<LinkState> states, int size) {
+    List<Member> all = new ArrayList<>();
+    for (int at = 0; at < 5; at++) {
+      for (String name : site(at, size)) {
+        all.add(new Member(name, name, name, name, name, name.endsWith("00"), true).inSite("site" + at));
+      }
+    }
+    return MembershipView.of(all, states, states.stream().map(LinkState::getName).toList());
   }
 
   private static LinkState.Builder late(String name, String peers) {
