@@ -1,6 +1,6 @@
 // What every page shares: the caller, the cluster's status, the queries, and their recent answers.
 // One stream carries all queries, with only the largest key of each answer.
-import { EPOCH_MS, closeOf, countIds, spannedSeconds, switchNames } from '../format.js';
+import { EPOCH_MS, closeOf, countIds, idsIn, spannedSeconds, switchNames } from '../format.js';
 import { observable } from '../view.js';
 import { get, learnMembers, pause, request } from './api.js';
 import { follow } from './stream.js';
@@ -121,9 +121,9 @@ async function refreshStatus(signal) {
 async function refreshSwitchNames(signal) {
   const isFresh = Date.now() - namedAtMs < NAMES_AGAIN_MS_PER_SWITCH * state.status.switches.enrolled;
   if (isFresh || ![...state.queries.values()].some((saved) => saved.query.key.includes('device'))) return;
-  const { devices } = await get('/v1/devices', signal);
+  const { ids, columns } = await get('/v1/fleet?columns=name', signal);
   switchNames.clear();
-  for (const { id, name } of devices) if (name) switchNames.set(id, name);
+  idsIn(ids).forEach((id, index) => columns.name[index] && switchNames.set(id, columns.name[index]));
   namedAtMs = Date.now();
 }
 
@@ -138,7 +138,7 @@ const oldestTrailingEpoch = () => Math.max(closedEpoch() - RECENT_EPOCHS, Math.m
 function streamPath() {
   const epochs = Math.max(2, Math.min(RECENT_EPOCHS, Math.floor(BACKFILL_ANSWERS / state.status.standing_queries)));
   streamedFromEpoch = Math.min(closedEpoch() - epochs + 1, oldestTrailingEpoch());
-  return `/v1/answers/stream?top=1&from_epoch=${streamedFromEpoch}`;
+  return `/v1/answers/stream?switches=once&top=1&from_epoch=${streamedFromEpoch}`;
 }
 
 async function run(signal) {

@@ -19,6 +19,7 @@ export async function follow({ path, signal, onAnswer, onState }) {
     const watch = watchSilence();
     let heard = false;
     let refusal = null;
+    let switches = {};
     try {
       const response = await ask(origin, path(), {
         headers: lastId ? { 'Last-Event-ID': lastId } : {},
@@ -30,8 +31,12 @@ export async function follow({ path, signal, onAnswer, onState }) {
         if (!heard) onState(true);
         heard = true;
         for (const { id, data } of events) {
-          onAnswer(JSON.parse(data));
-          lastId = id;
+          const event = JSON.parse(data);
+          if (!id) switches = event;
+          else {
+            onAnswer('contributors' in event ? event : { ...event, ...switches });
+            lastId = id;
+          }
         }
       }
     } catch (error) {
@@ -54,13 +59,13 @@ function watchSilence() {
   return { signal: controller.signal, hear: () => (beatsLeft = SILENT_BEATS), stop: () => clearInterval(timer) };
 }
 
-/** The whole events in each piece that arrives. A comment gives an empty batch. */
+/** The whole events in each piece that arrives. A comment gives an empty batch. One without an id has the next answers' lists of switches. */
 async function* batchesOf(body) {
   const reader = body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
   for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
     const blocks = (rest + piece.value).split('\n\n');
     rest = blocks.pop();
-    yield blocks.flatMap((block) => /^id: (?<id>.*)\ndata: (?<data>.*)$/s.exec(block)?.groups ?? []);
+    yield blocks.flatMap((block) => /^(?:id: (?<id>.*)|event: switches)\ndata: (?<data>.*)$/s.exec(block)?.groups ?? []);
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.client;
 
+import org.highwater.core.json.SplitAnswer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -210,7 +211,7 @@ public final class AnswerStream implements AutoCloseable {
     }
   }
 
-  private void deliver(URI coordinator, @Nullable String id, byte @Nullable [] data) {
+  private void deliver(URI coordinator, @Nullable String id, @Nullable SplitAnswer data) {
     if (closed) {
       return;
     }

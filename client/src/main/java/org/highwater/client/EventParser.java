@@ -2,6 +2,7 @@ package org.highwater.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.highwater.core.json.SplitAnswer;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class EventParser {
   /** Either argument is null where the event has no such field. */
   interface Sink {
-    void onEvent(@Nullable String id, byte @Nullable [] data);
+    void onEvent(@Nullable String id, @Nullable SplitAnswer answer);
   }
 
   private static final byte[] DATA = "data:".getBytes(UTF_8);
@@ -21,7 +22,8 @@ final class EventParser {
   private final ByteArrayOutputStream unfinishedLine = new ByteArrayOutputStream();
   private @Nullable String id;
   private byte @Nullable [] data;
-  private boolean isAnswer = true;
+  private String type = "";
+  private byte @Nullable [] switches;
 
   EventParser(Sink sink) {
     this.sink = sink;
@@ -49,18 +51,21 @@ final class EventParser {
     int end = newline > start && bytes[newline - 1] == '\r' ? newline - 1 : newline;
     byte[] value;
     if (start == end) {
-      if (id != null || data != null) {
-        sink.onEvent(id, isAnswer ? data : null);
+      if (type.equals("switches") && data != null && data.length > 1) {
+        switches = SplitAnswer.listsOf(data);
+      } else if (id != null || data != null) {
+        boolean isAnswer = type.isEmpty() || type.equals("message") || type.equals("answer");
+        sink.onEvent(id, isAnswer && data != null ? SplitAnswer.streamed(data, switches) : null);
       }
       id = null;
       data = null;
-      isAnswer = true;
+      type = "";
     } else if ((value = value(DATA, bytes, start, end)) != null) {
       data = data == null ? value : joinLines(data, value);
     } else if ((value = value(ID, bytes, start, end)) != null) {
       id = new String(value, UTF_8);
     } else if ((value = value(EVENT, bytes, start, end)) != null) {
-      isAnswer = new String(value, UTF_8).matches("message|answer|");
+      type = new String(value, UTF_8);
     }
   }
 

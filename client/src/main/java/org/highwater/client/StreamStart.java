@@ -23,7 +23,7 @@ public record StreamStart(long fromEpoch, @Nullable String query, @Nullable Stri
   }
 
   String path() {
-    return "/v1/answers/stream?from_epoch="
+    return "/v1/answers/stream?switches=once&from_epoch="
         + fromEpoch
         + (query == null ? "" : "&query=" + Request.escape(query));
   }

@@ -1,5 +1,6 @@
 package org.highwater.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,12 +17,43 @@ class EventParserTest {
           .getBytes(UTF_8);
 
   @Test
+  void anAnswerWithoutSwitchesGetsTheLastThatWereSentAndAnyOtherKeepsItsOwn() {
+    String stream =
+        """
+        event: switches
+        data: {"contributors":"0,2","missing":"1"}
+
+        id: 1
+        data: {"reason":"a,\\"total\\":","total":5,"lists":{"a":1,"contributors":2}}
+
+        id: 2
+        data: {"epoch":1,"contributors":"0-2","missing":"","total":6}
+
+        id: 3
+        data: {"epoch":2,"total":null}
+
+        """;
+    List<String> answers = new ArrayList<>();
+    byte[] bytes = stream.getBytes(UTF_8);
+    new EventParser((_, answer) -> answers.add(new String(requireNonNull(answer).join(), UTF_8)))
+        .accept(bytes, bytes.length);
+
+    assertThat(String.join("\n", answers))
+        .isEqualTo(
+            """
+            {"reason":"a,\\"total\\":","contributors":"0,2","missing":"1","total":5,"lists":{"a":1,"contributors":2}}
+            {"epoch":1,"contributors":"0-2","missing":"","total":6}
+            {"epoch":2,"contributors":"0,2","missing":"1","total":null}\
+            """);
+  }
+
+  @Test
   void findsTheSameEventsHoweverTheBytesArrive() {
     for (int step = 1; step <= STREAM.length; step++) {
       List<String> events = new ArrayList<>();
       EventParser parser =
           new EventParser(
-              (id, data) -> events.add(id + "=" + (data == null ? null : new String(data, UTF_8))));
+              (id, data) -> events.add(id + "=" + (data == null ? null : new String(data.join(), UTF_8))));
       for (int at = 0; at < STREAM.length; at += step) {
         parser.accept(
             Arrays.copyOfRange(STREAM, at, at + step), Math.min(step, STREAM.length - at));

@@ -11,8 +11,27 @@ import { COUNTERS, GAUGES, UPLINK_BITS, heatOf, troubleOf } from './gauges.js';
 import { SwitchCard } from './switch.js';
 
 const ROWS = 8;
-/** A switch is about 400 bytes of JSON, so a large fleet is read less often. */
-const LARGE_FLEET = 1000;
+/** A switch is about 50 bytes of these columns, so a large fleet is read less often. */
+const LARGE_FLEET = 10_000;
+const COLUMNS = ['name', 'connected', 'problem', 'clock_offset_ms', 'upstream_bits_per_second_peak'];
+const STATS = ['bytes', 'counters_needed', 'report_bytes', 'throttled'];
+const FLEET = `/v1/fleet?columns=${[...COLUMNS, ...STATS.map((name) => `stats.${name}`)]}`;
+
+/** Switches as /v1/devices gives them, but with only the fields that the map and the rankings need. */
+function devicesIn({ ids, columns }) {
+  return idsIn(ids).map((id, index) => {
+    const device = { id, stats: {} };
+    for (const name of COLUMNS) device[name] = columns[name][index];
+    for (const name of STATS) device.stats[name] = columns[`stats.${name}`][index];
+    return device;
+  });
+}
+
+function ChosenSwitch({ id, trouble }) {
+  const { data, error } = useRead(`/v1/devices/${id}`, EPOCH_MS);
+  const device = data?.devices.find((each) => each.id === id);
+  return device ? html`<${SwitchCard} device=${device} trouble=${trouble} />` : html`<${Failure} error=${error} />`;
+}
 
 const largest = (items, of) => [...items].sort((a, b) => of(b) - of(a)).slice(0, ROWS);
 const select = (id) => adjust({ switch: id });
@@ -126,7 +145,7 @@ function Fleet({ devices, status, queries, recent, params }) {
       </div>
       <div class="stack">
         ${chosen
-          ? html`<${SwitchCard} device=${chosen} trouble=${troubleOf(chosen, missing)} />`
+          ? html`<${ChosenSwitch} id=${chosen.id} trouble=${troubleOf(chosen, missing)} />`
           : html`<${Notice} tone="bad" title="There is no switch ${params.switch}">It is not enrolled. Choose one on the map.<//>`}
         <${Troubled} troubled=${fleet.troubled} missing=${missing} />
       </div>
@@ -135,10 +154,11 @@ function Fleet({ devices, status, queries, recent, params }) {
 }
 
 export function FleetPage(props) {
-  const { data, error } = useRead('/v1/devices', props.status.switches.enrolled > LARGE_FLEET ? 2 * EPOCH_MS : EPOCH_MS);
+  const { data, error } = useRead(FLEET, props.status.switches.enrolled > LARGE_FLEET ? 2 * EPOCH_MS : EPOCH_MS);
+  const devices = useMemo(() => data && devicesIn(data), [data]);
   const find = (event) => {
     const typed = event.target.value.trim().toLowerCase().replace(/^switch\s+(?=\d+$)/, '');
-    const named = (test) => data?.devices.find((device) => test(device.name?.toLowerCase() ?? '', String(device.id)));
+    const named = (test) => devices?.find((device) => test(device.name?.toLowerCase() ?? '', String(device.id)));
     const known = typed && (named((name, id) => [name, id].includes(typed)) ?? (/\D/.test(typed) && named((name) => name.includes(typed))));
     event.target.setAttribute('aria-invalid', !known && event.target.value !== '');
     if (known) select(known.id);
@@ -149,6 +169,6 @@ export function FleetPage(props) {
       <input type="search" aria-label="Find a switch" placeholder="Find a switch by id or name" onInput=${find} />
     </div>
     <${Failure} error=${error} />
-    ${data?.devices.length ? html`<${Fleet} ...${props} devices=${data.devices} />` : !error && html`<${Empty} title=${data ? 'No switch is enrolled' : 'Reading…'} />`}
+    ${devices?.length ? html`<${Fleet} ...${props} devices=${devices} />` : !error && html`<${Empty} title=${data ? 'No switch is enrolled' : 'Reading…'} />`}
   `;
 }

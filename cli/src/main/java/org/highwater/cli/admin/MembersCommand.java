@@ -1,5 +1,14 @@
 package org.highwater.cli.admin;
 
+import java.io.InterruptedIOException;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.core.catalog.Member;
+import org.highwater.cli.exit.CommandException;
+import java.time.Instant;
+import java.time.Duration;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -19,13 +28,16 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code members} command. List, add and remove the cluster's coordinators. */
+/** The {@code members} command. List, add, drain and remove the cluster's coordinators. */
 @Command(
     name = "members",
-    description = "List, add and remove the cluster's coordinators.",
+    description = "List, add, drain and remove the cluster's coordinators.",
     subcommands = {
       MembersCommand.ListAll.class,
       MembersCommand.Add.class,
+      MembersCommand.AddFrom.class,
+      MembersCommand.Drain.class,
+      MembersCommand.Resume.class,
       MembersCommand.Remove.class,
       MembersCommand.Seal.class
     })
@@ -120,6 +132,145 @@ public final class MembersCommand {
               .put("aggregator", aggregator);
       return print(client.call(Request.put(path(name), member)), output);
     }
+  }
+
+  @Command(
+      name = "add-from",
+      description = "Add every coordinator that a configuration file lists, and the cluster lacks.")
+  static final class AddFrom extends RemoteCommand {
+    @Parameters(paramLabel = "FILE", description = "That of any coordinator of a new site.")
+    Path file;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      List<Member> listed = CoordinatorConfig.coordinatorsIn(file);
+      JsonNode reply = bestView(client);
+      List<String> present = namesOf(reply.path("coordinators").valueStream().toList());
+      List<Member> lacking = listed.stream().filter(one -> !present.contains(one.name())).toList();
+      for (Member member : lacking) {
+        if (member.voter()) {
+          throw new CommandException(
+              ExitCodes.MALFORMED,
+              "the voters are fixed, so %s needs 'voter: false' in %s. Nothing was added".formatted(member.name(), file));
+        }
+      }
+      if (present.size() + lacking.size() > Member.MAX_COUNT) {
+        throw new CommandException(
+            ExitCodes.MALFORMED,
+            "a cluster can have %d coordinators, and this would make %d. Nothing was added"
+                .formatted(Member.MAX_COUNT, present.size() + lacking.size()));
+      }
+      for (Member member : lacking) {
+        ObjectNode body =
+            object()
+                .put("log", member.logAddress())
+                .put("peer", member.peerAddress())
+                .put("switches", member.switchAddress())
+                .put("api", member.api())
+                .put("voter", false)
+                .put("aggregator", member.aggregator());
+        reply = client.call(Request.put(path(member.name()), body));
+        output.note("Added " + member.name() + ".");
+      }
+      return print(reply, output);
+    }
+  }
+
+  /** Makes some coordinators take reports, or cease to. A run that is cut short can be repeated. */
+  abstract static class SetAggregating extends RemoteCommand {
+    @Parameters(paramLabel = "NAME", description = "As 'members list' shows them.")
+    List<String> names = new ArrayList<>();
+
+    @Option(names = "--site", paramLabel = "SITE", description = "All coordinators of this site.")
+    List<String> sites = new ArrayList<>();
+
+    /** Returns the names of those that were meant. */
+    List<String> set(boolean aggregates, HighwaterClient client) {
+      List<JsonNode> all = bestView(client).path("coordinators").valueStream().toList();
+      requireKnown(names, all, "name", "coordinator");
+      requireKnown(sites, all, "site", "site");
+      List<JsonNode> chosen =
+          all.stream()
+              .filter(one -> names.contains(one.path("name").asText()) || sites.contains(one.path("site").asText()))
+              .toList();
+      if (chosen.isEmpty()) {
+        throw new CommandException(ExitCodes.MALFORMED, "name a coordinator, or give --site");
+      }
+      if (!aggregates && all.stream().allMatch(one -> chosen.contains(one) || !one.path("aggregator").asBoolean())) {
+        throw new CommandException(
+            ExitCodes.MALFORMED, "no aggregator would be left, so nothing was changed");
+      }
+      for (JsonNode member : chosen) {
+        if (member.path("aggregator").asBoolean() != aggregates) {
+          ObjectNode body = member.<ObjectNode>deepCopy().retain("log", "peer", "switches", "api", "voter");
+          client.call(Request.put(path(member.path("name").asText()), body.put("aggregator", aggregates)));
+        }
+      }
+      return namesOf(chosen);
+    }
+
+    private static void requireKnown(List<String> given, List<JsonNode> all, String field, String what) {
+      Set<String> known = new TreeSet<>();
+      all.forEach(one -> known.add(one.path(field).asText()));
+      for (String one : given) {
+        if (!known.contains(one)) {
+          throw new CommandException(
+              ExitCodes.MALFORMED, "there is no %s %s, only %s".formatted(what, one, String.join(", ", known)));
+        }
+      }
+    }
+  }
+
+  @Command(name = "drain", description = "Move all switches off some coordinators or a site, and wait until they have moved.")
+  static final class Drain extends SetAggregating {
+    /** Four times the three epochs in which switches move. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    @Override
+    protected int run(HighwaterClient client, Output output) throws IOException {
+      List<String> drained = set(false, client);
+      Instant end = Instant.now().plus(PATIENCE);
+      while (true) {
+        JsonNode status = bestView(client);
+        int left =
+            status
+                .path("coordinators")
+                .valueStream()
+                .filter(one -> drained.contains(one.path("name").asText()))
+                .mapToInt(one -> one.path("home_to_switches").asInt())
+                .sum();
+        if (left == 0 && status.path("ready").asBoolean()) {
+          output.note("No switch reports to " + String.join(", ", drained) + " any longer.");
+          return print(status, output);
+        }
+        if (Instant.now().isAfter(end)) {
+          output.note("Not all switches are known to have moved. Check that they reach the other aggregators.");
+          print(status, output);
+          return ExitCodes.ATTENTION;
+        }
+        try {
+          Thread.sleep(POLL);
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw new InterruptedIOException("interrupted");
+        }
+      }
+    }
+  }
+
+  @Command(name = "resume", description = "Let drained coordinators, or a drained site, take reports again.")
+  static final class Resume extends SetAggregating {
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      set(true, client);
+      return print(bestView(client), output);
+    }
+  }
+
+  private static List<String> namesOf(List<JsonNode> members) {
+    return members.stream().map(one -> one.path("name").asText()).toList();
   }
 
   @Command(

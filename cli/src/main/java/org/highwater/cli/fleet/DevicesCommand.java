@@ -1,5 +1,8 @@
 package org.highwater.cli.fleet;
 
+import org.highwater.cli.exit.CommandException;
+import java.util.StringJoiner;
+import java.util.Locale;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Comparator;
@@ -29,23 +32,7 @@ public final class DevicesCommand extends RemoteCommand {
   private static final String IDS = "Switch ids, such as 7 or 0-15,20.";
 
   enum Order {
-    ID("/id"),
-    COUNTERS("/counters_peak"),
-    UPLINK("/upstream_bits_per_second_peak"),
-    TRAFFIC("/stats/bytes"),
-    CLOCK("/clock_offset_ms");
-
-    private final String pointer;
-
-    Order(String pointer) {
-      this.pointer = pointer;
-    }
-
-    Comparator<JsonNode> comparator() {
-      Comparator<JsonNode> rising =
-          Comparator.comparingLong(row -> Math.abs(row.at(pointer).asLong()));
-      return this == ID ? rising : rising.reversed();
-    }
+    ID, COUNTERS, UPLINK, TRAFFIC, CLOCK
   }
 
   @Option(names = "--ids", paramLabel = "IDS", description = IDS)
@@ -71,16 +58,28 @@ public final class DevicesCommand extends RemoteCommand {
 
   @Override
   protected int run(HighwaterClient client, Output output) {
-    JsonNode all =
-        client.call(Request.get(ids == null ? "/v1/devices" : path(ids))).path("devices");
-    List<JsonNode> rows =
-        all.valueStream()
-            .filter(device -> !disconnected || !device.path("connected").asBoolean())
-            .filter(device -> !problems || device.has("problem"))
-            .filter(device -> !slow || device.path("slow").asBoolean())
-            .sorted(order.comparator())
-            .limit(top == null ? Long.MAX_VALUE : Math.max(0, top))
-            .toList();
+    StringJoiner asked = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (disconnected) {
+      asked.add("only=disconnected");
+    }
+    if (problems) {
+      asked.add("only=problems");
+    }
+    if (slow) {
+      asked.add("only=slow");
+    }
+    if (order != Order.ID) {
+      asked.add("sort=" + order.name().toLowerCase(Locale.ROOT));
+    }
+    if (top != null) {
+      asked.add("top=" + Math.max(0, top));
+    }
+    JsonNode reply = client.call(Request.get((ids == null ? "/v1/devices" : path(ids)) + asked));
+    if (asked.length() > 0 && !reply.has("enrolled")) {
+      throw new CommandException(
+          "this coordinator is of an earlier release, which cannot choose or sort switches");
+    }
+    List<JsonNode> rows = reply.path("devices").valueStream().toList();
     ObjectNode json = object();
     json.putArray("devices").addAll(rows);
     output.table(
@@ -98,9 +97,10 @@ public final class DevicesCommand extends RemoteCommand {
             Column.number("CLOCK MS", "clock_offset_ms"),
             Column.text("VERSION", "version"),
             Column.text("PROBLEM", "problem")));
-    long connected =
-        all.valueStream().filter(device -> device.path("connected").asBoolean()).count();
-    output.say("\n" + connected + " of " + all.size() + " connected.");
+    long connected = rows.stream().filter(device -> device.path("connected").asBoolean()).count();
+    output.say(
+        "\n%s of %s connected."
+            .formatted(reply.path("connected").asLong(connected), reply.path("enrolled").asLong(rows.size())));
     return 0;
   }
 

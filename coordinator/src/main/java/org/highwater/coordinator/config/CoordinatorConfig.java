@@ -114,6 +114,11 @@ public record CoordinatorConfig(
         admission(root.get("admission"), timeBudget(root.get("network"))));
   }
 
+  /** Reads only the list of coordinators, so the keys that the file names may be elsewhere. */
+  public static List<Member> coordinatorsIn(Path file) {
+    return members(Setting.read(file).get("coordinators"));
+  }
+
   public Member self() {
     return coordinators.stream().filter(member -> member.name().equals(name)).findAny().get();
   }

@@ -349,6 +349,12 @@ paths:
           schema: {type: array, items: {type: string}}
         - {$ref: "#/components/parameters/Top"}
         - {$ref: "#/components/parameters/Key"}
+        - name: switches
+          in: query
+          description: >-
+            With `once`, long lists of switches come as an event of the type `switches`, with no id,
+            whenever they change. An answer without `contributors` has the fields of the last one.
+          schema: {enum: [always, once], default: always}
         - name: early
           in: query
           description: >-
@@ -746,8 +752,38 @@ paths:
       operationId: listDevices
       summary: Every enrolled switch
       x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/OnlyDevices"}
+        - {$ref: "#/components/parameters/SortDevices"}
+        - {name: top, in: query, description: Only the first so many., schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/fleet:
+    get:
+      operationId: listDeviceColumns
+      summary: Some fields of every enrolled switch, as an array for each field
+      x-role: viewer
+      parameters:
+        - name: columns
+          in: query
+          description: Fields of a Device, repeated or separated by commas.
+          schema:
+            type: array
+            items:
+              enum: [name, connected, problem, clock_offset_ms, counters_peak, upstream_bits_per_second_peak,
+                stats.bytes, stats.counters_needed, stats.report_bytes, stats.throttled]
+      responses:
+        "200":
+          description: Each array follows the ids, with null where a switch lacks the field.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids, columns]
+                properties:
+                  ids: {type: string}
+                  columns: {type: object, additionalProperties: {type: array}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/devices/{ids}:
     parameters:
@@ -756,6 +792,10 @@ paths:
       operationId: showDevices
       summary: Some of the enrolled switches
       x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/OnlyDevices"}
+        - {$ref: "#/components/parameters/SortDevices"}
+        - {name: top, in: query, description: Only the first so many., schema: {type: integer}}
       responses:
         "200": {$ref: "#/components/responses/Devices"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1169,6 +1209,16 @@ components:
     bearer: {type: http, scheme: bearer}
 
   parameters:
+    OnlyDevices:
+      name: only
+      in: query
+      description: Only the switches of which all these hold.
+      schema: {type: array, items: {enum: [disconnected, problems, slow]}}
+    SortDevices:
+      name: sort
+      in: query
+      description: By rising id, or else the largest first.
+      schema: {enum: [id, counters, uplink, traffic, clock], default: id}
     IdempotencyKey:
       name: Idempotency-Key
       in: header
@@ -1250,13 +1300,16 @@ components:
       description: The token.
       content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
     Devices:
-      description: By rising id.
+      description: The counts are from before `only` and `top`.
       content:
         application/json:
           schema:
             type: object
-            required: [devices]
-            properties: {devices: {type: array, items: {$ref: "#/components/schemas/Device"}}}
+            required: [enrolled, connected, devices]
+            properties:
+              enrolled: {type: integer}
+              connected: {type: integer}
+              devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     Overview:
       description: No panels if the overview is off.
       content:

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.state.machine.Samples.answer;
 
+import org.highwater.core.json.SplitAnswer;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -158,6 +159,38 @@ class StreamsTest extends TwoNodes {
     assertThat(state.after(state.positionBefore(first), (_, _) -> true, 1 << 20).events())
         .extracting(event -> heads.read(event.answer()))
         .isEqualTo(answers.stream().map(answer -> answer.withKeys(List.of(), null)).toList());
+  }
+
+  @Test
+  void aStreamThatAsksForItGetsScatteredSwitchesOnlyWhenTheyChange() throws IOException {
+    String scattered =
+        IntStream.range(0, 50_000).mapToObj(id -> "" + 2 * id).collect(Collectors.joining(","));
+    List<Answer> answers = new ArrayList<>();
+    for (int epoch = 0; epoch < 2; epoch++) {
+      for (int query = 1; query <= 3; query++) {
+        answers.add(Samples.answer(query, first + epoch, 0, query == 2 ? "0-1" : scattered, 2));
+      }
+      a.publish(answers.subList(3 * epoch, answers.size()));
+    }
+
+    try (Follower once = new Follower(a, ADMIN, "switches=once&from_epoch=" + first, null)) {
+      byte[] lists = null;
+      int listsSent = 0;
+      for (Answer answer : answers) {
+        for (String line = once.line(); !line.startsWith("id: "); line = once.line()) {
+          if (line.equals("event: switches")) {
+            lists = SplitAnswer.listsOf(once.line().substring("data: ".length()).getBytes(UTF_8));
+            listsSent++;
+          }
+        }
+        byte[] data = once.line().substring("data: ".length()).getBytes(UTF_8);
+        assertThat(data).hasSizeLessThan(1_000);
+        assertThat(SplitAnswer.streamed(data, lists).join())
+            .isEqualTo(a.backend.state().answers().read(answer.query(), answer.epoch(), 0));
+      }
+      assertThat(listsSent).isEqualTo(2);
+    }
+    assertThat(a.get("/v1/answers/stream?switches=never").status()).isEqualTo(400);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package org.highwater.core.json;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 
 /**
@@ -16,6 +19,27 @@ public record SplitAnswer(byte[] rest, int listsAt, byte[] lists) {
 
   public static SplitAnswer whole(byte[] json) {
     return new SplitAnswer(json, 0, NO_LISTS);
+  }
+
+  /**
+   * An answer from a stream that sends long lists only when they change.
+   *
+   * @param lastLists what {@link #listsOf} made of the last such event; null before any
+   */
+  public static SplitAnswer streamed(byte[] json, byte @Nullable [] lastLists) {
+    // No string can hold these marks, since its quotes are escaped.
+    String text = lastLists == null ? "" : new String(json, ISO_8859_1);
+    int totalAt = text.indexOf(",\"total\":");
+    return lastLists == null || totalAt < 0 || text.contains("\"contributors\":\"")
+        ? whole(json)
+        : new SplitAnswer(json, totalAt + 1, lastLists);
+  }
+
+  /** The fields of a JSON object, in the form of {@link #lists}. */
+  public static byte[] listsOf(byte[] object) {
+    byte[] fields = Arrays.copyOfRange(object, 1, object.length);
+    fields[fields.length - 1] = ',';
+    return fields;
   }
 
   public boolean isWhole() {

@@ -274,14 +274,16 @@ public final class AnswerState {
       long epoch = Keys.part(row.getValue(), 0);
       long query = Keys.part(row.getValue(), 1);
       if (selection.includes(query, epoch)) {
-        byte[] json = epoch < oldestEpoch ? null : reread.at(row.getKey());
-        json = json == null ? read(query, epoch, Keys.part(row.getValue(), 2)) : json;
+        SplitAnswer json = epoch < oldestEpoch ? null : reread.at(row.getKey());
+        json = json == null ? readSplit(query, epoch, Keys.part(row.getValue(), 2)) : json;
         if (json == null) {
           return Optional.empty();
         }
         reread.add(row.getKey(), json);
-        events.add(new StreamEvent(row.getKey(), query, epoch, SplitAnswer.whole(json)));
-        if ((bytes += json.length) >= maxBytes) {
+        // The very array of the event before takes no more of the page's memory.
+        boolean shares = !events.isEmpty() && events.getLast().answer().lists() == json.lists();
+        events.add(new StreamEvent(row.getKey(), query, epoch, json));
+        if ((bytes += shares ? json.rest().length : json.length()) >= maxBytes) {
           return Optional.of(new Page(events, row.getKey()));
         }
       }

@@ -1,5 +1,6 @@
 package org.highwater.state.model;
 
+import org.highwater.core.json.SplitAnswer;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,20 +13,20 @@ public final class RereadEvents {
   /** As much as {@link RecentEvents} holds. */
   private static final long MAX_BYTES = 24 << 20;
 
-  private final LinkedHashMap<Long, byte[]> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Long, SplitAnswer> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
 
   /** The event's JSON; null if it is not here. */
-  public synchronized byte @Nullable [] at(long position) {
+  public synchronized @Nullable SplitAnswer at(long position) {
     return leastRecentFirst.get(position);
   }
 
-  public synchronized void add(long position, byte[] json) {
+  public synchronized void add(long position, SplitAnswer json) {
     if (leastRecentFirst.putIfAbsent(position, json) == null) {
-      bytes += json.length;
+      bytes += json.length();
     }
     while (bytes > MAX_BYTES) {
-      bytes -= leastRecentFirst.pollFirstEntry().getValue().length;
+      bytes -= leastRecentFirst.pollFirstEntry().getValue().length();
     }
   }
 }

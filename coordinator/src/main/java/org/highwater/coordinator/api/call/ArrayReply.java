@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
@@ -44,6 +45,14 @@ public final class ArrayReply implements Reply {
    */
   public static Reply of(String field, Iterator<? extends JsonNode> elements, long heldBytes) {
     return new ArrayReply("{\"" + field + "\":[", elements, heldBytes);
+  }
+
+  /** As {@link #of(String, Iterator, long)}, after the fields of an object that has some. */
+  public static Reply after(
+      ObjectNode head, String field, Iterator<? extends JsonNode> elements, long heldBytes) {
+    String closed = head.toString();
+    return new ArrayReply(
+        closed.substring(0, closed.length() - 1) + ",\"" + field + "\":[", elements, heldBytes);
   }
 
   @Override

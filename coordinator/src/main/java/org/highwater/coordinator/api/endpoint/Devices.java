@@ -1,5 +1,16 @@
 package org.highwater.coordinator.api.endpoint;
 
+import org.highwater.coordinator.api.call.ArrayReply;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.Collection;
+import java.util.BitSet;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.HashMap;
@@ -25,6 +36,48 @@ final class Devices {
   /** A switch's longest advice is about 250 characters. */
   private static final int MAX_PROBLEM_CHARS = 300;
 
+  /** What a switch's row keeps in memory while a reply is written, apart from shared statistics. */
+  private static final int ROW_BYTES = 120;
+
+  private record Row(
+      Device device,
+      @Nullable String name,
+      boolean slow,
+      @Nullable String problem,
+      @Nullable String implausible) {
+    @Nullable Long stat(ToLongFunction<TrafficStats> figure) {
+      return device.stats() == null ? null : figure.applyAsLong(device.stats());
+    }
+  }
+
+  private static final Map<String, Function<Row, @Nullable Object>> COLUMNS =
+      Map.of(
+          "name", Row::name,
+          "connected", row -> row.device().connected(),
+          "problem", Row::problem,
+          "clock_offset_ms", row -> row.device().clockOffsetMs(),
+          "counters_peak", row -> row.device().countersPeak(),
+          "upstream_bits_per_second_peak", row -> row.device().upstreamBitsPerSecondPeak(),
+          "stats.bytes", row -> row.stat(TrafficStats::bytes),
+          "stats.counters_needed", row -> row.stat(TrafficStats::countersNeeded),
+          "stats.report_bytes", row -> row.stat(TrafficStats::reportBytes),
+          "stats.throttled", row -> row.stat(TrafficStats::throttled));
+
+  private static final Map<String, Predicate<Row>> FILTERS =
+      Map.of(
+          "disconnected", row -> !row.device().connected(),
+          "problems", row -> row.problem() != null,
+          "slow", Row::slow);
+
+  /** The largest come first. */
+  private static final Map<String, ToLongFunction<Row>> ORDERS =
+      Map.of(
+          "id", row -> -row.device().id(),
+          "counters", row -> row.device().countersPeak(),
+          "uplink", row -> row.device().upstreamBitsPerSecondPeak(),
+          "traffic", row -> Objects.requireNonNullElse(row.stat(TrafficStats::bytes), 0L),
+          "clock", row -> Math.abs(row.device().clockOffsetMs()));
+
   private final Backend backend;
   private final CurrentAnswers current;
 
@@ -34,11 +87,11 @@ final class Devices {
   }
 
   Reply list(Call call) {
-    return matching(id -> true);
+    return matching(call, id -> true);
   }
 
   Reply some(Call call) {
-    return matching(ids(call)::contains);
+    return matching(call, ids(call)::contains);
   }
 
   static DeviceSet ids(Call call) {
@@ -49,38 +102,105 @@ final class Devices {
     }
   }
 
-  private Reply matching(IntPredicate wanted) {
+  private Reply matching(Call call, IntPredicate wanted) {
+    Predicate<Row> only =
+        valuesOf(call, "only", FILTERS).values().stream().reduce(_ -> true, Predicate::and);
+    Collection<ToLongFunction<Row>> orders = valuesOf(call, "sort", ORDERS).values();
+    Comparator<Row> order =
+        orders.stream()
+            .map(figure -> Comparator.comparingLong(figure).reversed())
+            .reduce((_, _) -> 0, Comparator::thenComparing);
+    long top = call.number("top").orElse(Long.MAX_VALUE);
     // Clients turn these names into the ids that their queries are saved with.
     backend.catchUp();
-    return Reply.inItsTurn(() -> listOf(wanted));
+    return Reply.inItsTurn(
+        () -> {
+          List<Row> all = rows(wanted);
+          List<Row> listed = all.stream().filter(only).sorted(order).limit(top).toList();
+          ObjectNode counts =
+              Json.object()
+                  .put("enrolled", all.size())
+                  .put("connected", all.stream().filter(row -> row.device().connected()).count());
+          return ArrayReply.after(
+              counts,
+              "devices",
+              listed.stream().map(this::view).iterator(),
+              (long) ROW_BYTES * listed.size());
+        });
   }
 
-  private Reply listOf(IntPredicate wanted) {
+  /** Some fields of every switch, as an array for each, in a tenth of the bytes of a listing. */
+  Reply columns(Call call) {
+    call.allowOnly("columns");
+    Map<String, Function<Row, @Nullable Object>> columns = valuesOf(call, "columns", COLUMNS);
+    return Reply.inItsTurn(
+        () -> {
+          List<Row> rows = rows(_ -> true);
+          BitSet ids = new BitSet();
+          rows.forEach(row -> ids.set(row.device().id()));
+          return Reply.json(
+              Json.written(
+                  json -> {
+                    json.writeStartObject();
+                    json.writeStringField("ids", DeviceSet.copyOf(ids).toString());
+                    json.writeObjectFieldStart("columns");
+                    for (var column : columns.entrySet()) {
+                      json.writeArrayFieldStart(column.getKey());
+                      for (Row row : rows) {
+                        write(json, column.getValue().apply(row));
+                      }
+                      json.writeEndArray();
+                    }
+                    json.writeEndObject();
+                    json.writeEndObject();
+                  }));
+        });
+  }
+
+  private static void write(JsonGenerator json, @Nullable Object value) throws IOException {
+    switch (value) {
+      case null -> json.writeNull();
+      case Number number -> json.writeNumber(number.longValue());
+      case Boolean flag -> json.writeBoolean(flag);
+      default -> json.writeString(value.toString());
+    }
+  }
+
+  /** Those that a parameter names, repeated or with commas, in that order. */
+  private static <T> Map<String, T> valuesOf(Call call, String parameter, Map<String, T> known) {
+    Map<String, T> named = new LinkedHashMap<>();
+    for (String names : call.parameters().getAll(parameter)) {
+      for (String name : names.split(",", -1)) {
+        T value = known.get(name);
+        if (value == null) {
+          throw Problem.malformed(
+              parameter, "must be among " + String.join(", ", new TreeSet<>(known.keySet())));
+        }
+        named.put(name, value);
+      }
+    }
+    return named;
+  }
+
+  /** By rising id. */
+  private List<Row> rows(IntPredicate wanted) {
     List<Device> devices = enrolled();
     Map<Integer, String> names = backend.state().deviceNames();
     Map<Integer, String> implausible = backend.admission().implausible();
     DeviceSet missing = current.missing();
     DeviceSet late = current.late();
     DeviceSet slow = backend.fleet().slowSwitches();
-    return Reply.json(
-        Json.written(
-            json -> {
-              json.writeStartObject();
-              json.writeArrayFieldStart("devices");
-              for (Device device : devices) {
-                if (wanted.test(device.id())) {
-                  write(
-                      json,
-                      device,
-                      names.get(device.id()),
-                      slow.contains(device.id()),
-                      problem(device, missing, late, slow),
-                      implausible.get(device.id()));
-                }
-              }
-              json.writeEndArray();
-              json.writeEndObject();
-            }));
+    return devices.stream()
+        .filter(device -> wanted.test(device.id()))
+        .map(
+            device ->
+                new Row(
+                    device,
+                    names.get(device.id()),
+                    slow.contains(device.id()),
+                    problem(device, missing, late, slow),
+                    implausible.get(device.id())))
+        .toList();
   }
 
   /** The report path learns who is enrolled a moment after the client that changed it is told. */
@@ -144,70 +264,60 @@ final class Devices {
         : "its reports come after the deadline: check its load, its input, its link and its clock";
   }
 
-  private void write(
-      JsonGenerator json,
-      Device device,
-      @Nullable String name,
-      boolean slow,
-      @Nullable String problem,
-      @Nullable String implausible)
-      throws IOException {
-    json.writeStartObject();
-    json.writeNumberField("id", device.id());
-    if (name != null) {
-      json.writeStringField("name", name);
+  private ObjectNode view(Row row) {
+    Device device = row.device();
+    ObjectNode json = Json.object();
+    json.put("id", device.id());
+    if (row.name() != null) {
+      json.put("name", row.name());
     }
-    json.writeBooleanField("connected", device.connected());
-    json.writeBooleanField("slow", slow);
-    json.writeStringField("home", device.home());
+    json.put("connected", device.connected());
+    json.put("slow", row.slow());
+    json.put("home", device.home());
     String site = backend.fleet().siteOfSwitch(device.id());
     if (Member.isSiteName(site)) {
-      json.writeStringField("site", site);
+      json.put("site", site);
     }
-    json.writeStringField(
+    json.put(
         "version",
         backend.fleet().versionOfSwitch(device.id()).map(NodeVersion::version).orElse(null));
-    if (problem != null) {
-      json.writeStringField("problem", problem);
+    if (row.problem() != null) {
+      json.put("problem", row.problem());
     }
-    if (implausible != null) {
-      json.writeStringField("implausible", implausible);
+    if (row.implausible() != null) {
+      json.put("implausible", row.implausible());
     }
-    json.writeNumberField("source_delay_ms", device.sourceDelayMs());
-    json.writeNumberField("clock_offset_ms", device.clockOffsetMs());
-    json.writeNumberField("counters_peak", device.countersPeak());
-    json.writeNumberField("upstream_bits_per_second_peak", device.upstreamBitsPerSecondPeak());
-    json.writeNumberField("upstream_bytes_total", device.upstreamBytesTotal());
-    json.writeNumberField("spooled_bytes", device.spooledBytes());
+    json.put("source_delay_ms", device.sourceDelayMs());
+    json.put("clock_offset_ms", device.clockOffsetMs());
+    json.put("counters_peak", device.countersPeak());
+    json.put("upstream_bits_per_second_peak", device.upstreamBitsPerSecondPeak());
+    json.put("upstream_bytes_total", device.upstreamBytesTotal());
+    json.put("spooled_bytes", device.spooledBytes());
     if (device.stats() != null) {
-      json.writeFieldName("stats");
-      write(json, device.stats());
+      describe(device.stats(), json.putObject("stats"));
     }
-    json.writeObjectFieldStart("events");
+    ObjectNode events = json.putObject("events");
     for (Map.Entry<String, Long> count : device.counters().entrySet()) {
       if (count.getValue() != 0) {
-        json.writeNumberField(count.getKey(), count.getValue());
+        events.put(count.getKey(), count.getValue());
       }
     }
-    json.writeEndObject();
-    json.writeEndObject();
+    return json;
   }
 
-  private static void write(JsonGenerator json, TrafficStats stats) throws IOException {
-    json.writeStartObject();
-    json.writeNumberField("epoch", stats.epoch());
-    json.writeNumberField("plan_version", stats.planVersion());
-    json.writeNumberField("records", stats.records());
-    json.writeNumberField("packets", stats.packets());
-    json.writeNumberField("bytes", stats.bytes());
-    json.writeNumberField("counters_peak", stats.countersPeak());
-    json.writeNumberField("counters_needed", stats.countersNeeded());
-    json.writeNumberField("report_bytes", stats.reportBytes());
-    json.writeNumberField("sampled_pairs", stats.sampledPairs());
-    json.writeNumberField("throttled", stats.throttled());
-    json.writeNumberField("sampling_rate", stats.input().sampling().rate());
-    json.writeNumberField("buffered_bytes", stats.input().bufferedBytes());
-    json.writeNumberField("buffer_limit_bytes", stats.input().bufferLimitBytes());
-    json.writeEndObject();
+  private static void describe(TrafficStats stats, ObjectNode json) {
+    json.put("epoch", stats.epoch());
+    json.put("plan_version", stats.planVersion());
+    json.put("records", stats.records());
+    json.put("packets", stats.packets());
+    json.put("bytes", stats.bytes());
+    json.put("counters_peak", stats.countersPeak());
+    json.put("counters_needed", stats.countersNeeded());
+    json.put("report_bytes", stats.reportBytes());
+    json.put("sampled_pairs", stats.sampledPairs());
+    json.put("throttled", stats.throttled());
+    json.put("sampling_rate", stats.input().sampling().rate());
+    json.put("buffered_bytes", stats.input().bufferedBytes());
+    json.put("buffer_limit_bytes", stats.input().bufferLimitBytes());
   }
 }

@@ -28,6 +28,7 @@ public record Endpoint(
           "/v1/me",
           "/v1/devices",
           "/v1/devices/{ids}",
+          "/v1/fleet",
           "/v1/certificates",
           "/v1/revocations",
           "/v1/upgrade",

@@ -101,6 +101,7 @@ public final class Endpoints {
         new Endpoint(POST, "/v1/mitigations/{id}/approve", OPERATOR, mitigations::approve),
         new Endpoint(POST, "/v1/mitigations/{id}/withdraw", OPERATOR, mitigations::withdraw),
         new Endpoint(GET, "/v1/devices", VIEWER, devices::list),
+        new Endpoint(GET, "/v1/fleet", VIEWER, devices::columns),
         new Endpoint(PATCH, "/v1/devices", ADMINISTRATOR, members::nameDevices),
         new Endpoint(GET, "/v1/devices/{ids}", VIEWER, devices::some),
         new Endpoint(PUT, "/v1/devices/{ids}", ADMINISTRATOR, members::enrol),

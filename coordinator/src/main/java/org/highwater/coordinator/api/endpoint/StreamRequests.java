@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.endpoint;
 
+import java.util.Objects;
 import io.vertx.core.Future;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -36,6 +37,10 @@ final class StreamRequests {
                 .map(query -> query.newest().query()),
             queries.isEmpty());
     boolean early = wantsNotices(call);
+    String switches = Objects.requireNonNullElse(call.parameters().get("switches"), "always");
+    if (!switches.equals("always") && !switches.equals("once")) {
+      throw Problem.malformed("switches", "must be always or once");
+    }
     String lastEventId = call.headers().get(LAST_EVENT_ID);
     OptionalLong requested = call.epoch("from");
     long position;
@@ -55,7 +60,7 @@ final class StreamRequests {
         (query, epoch) -> epoch >= fromEpoch && (queries.isEmpty() || queries.contains(query));
     Reply stream =
         response -> {
-          streams.open(response, call.token(), position, selection, excerpt, early);
+          streams.open(response, call.token(), position, selection, excerpt, early, switches.equals("once"));
           return Future.succeededFuture();
         };
     return stream.withHeader("Highwater-Oldest-Epoch", Long.toString(answers().oldestEpoch()));

@@ -2,6 +2,8 @@ package org.highwater.coordinator.api.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.Arrays;
+import java.util.ArrayList;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
@@ -38,6 +40,8 @@ final class EventStream {
    */
   static final int SLICE_BYTES = 32 * 1024;
 
+  private static final byte[] SWITCHES_OPEN = "event: switches\ndata: {".getBytes(US_ASCII);
+  private static final byte[] SWITCHES_CLOSE = "}\n\n".getBytes(US_ASCII);
   private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
 
   private final HttpServerResponse response;
@@ -48,7 +52,11 @@ final class EventStream {
   private final StreamMeters meters;
   private final AnswerState.Selection selection;
   private final AnswerExcerpt excerpt;
+  private final boolean sendsSwitchesOnce;
   private final BooleanSupplier tokenIsValid;
+
+  /** The last long lists of switches that were written whole. */
+  private byte[] sentLists = {};
 
   /** These wait for the end of an answer, or for room in the socket. */
   private final Queue<EarlyNotices.Event> notices = new ArrayDeque<>(0);
@@ -76,6 +84,7 @@ final class EventStream {
       long position,
       AnswerState.Selection selection,
       AnswerExcerpt excerpt,
+      boolean sendsSwitchesOnce,
       BooleanSupplier tokenIsValid) {
     this.response = response;
     this.loop = loop;
@@ -86,6 +95,7 @@ final class EventStream {
     this.position = position;
     this.selection = selection;
     this.excerpt = excerpt;
+    this.sendsSwitchesOnce = sendsSwitchesOnce;
     this.tokenIsValid = tokenIsValid;
   }
 
@@ -247,6 +257,7 @@ final class EventStream {
         start += part.remaining();
       }
       position = event.position();
+      sentLists = sendsSwitchesOnce && !event.answer().isWhole() ? event.answer().lists() : sentLists;
       partBytes = 0;
       meters.events().increment();
     }
@@ -260,12 +271,19 @@ final class EventStream {
     // An excerpt differs only from the keys on, which come after the lists.
     byte[] rest = excerpt.of(event.answer().rest());
     int listsAt = event.answer().listsAt();
-    return List.of(
-        ByteBuffer.wrap(("id: " + event.position() + "\ndata: ").getBytes(US_ASCII)),
-        ByteBuffer.wrap(rest, 0, listsAt),
-        ByteBuffer.wrap(event.answer().lists()),
-        ByteBuffer.wrap(rest, listsAt, rest.length - listsAt),
-        ByteBuffer.wrap(END_OF_EVENT));
+    byte[] lists = event.answer().lists();
+    List<ByteBuffer> parts = new ArrayList<>();
+    if (sendsSwitchesOnce && lists.length > 0 && !Arrays.equals(lists, sentLists)) {
+      parts.add(ByteBuffer.wrap(SWITCHES_OPEN));
+      parts.add(ByteBuffer.wrap(lists, 0, lists.length - 1));
+      parts.add(ByteBuffer.wrap(SWITCHES_CLOSE));
+    }
+    parts.add(ByteBuffer.wrap(("id: " + event.position() + "\ndata: ").getBytes(US_ASCII)));
+    parts.add(ByteBuffer.wrap(rest, 0, listsAt));
+    parts.add(ByteBuffer.wrap(lists, 0, sendsSwitchesOnce ? 0 : lists.length));
+    parts.add(ByteBuffer.wrap(rest, listsAt, rest.length - listsAt));
+    parts.add(ByteBuffer.wrap(END_OF_EVENT));
+    return parts;
   }
 
   private void resume() {

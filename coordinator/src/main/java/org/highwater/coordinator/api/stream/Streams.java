@@ -59,6 +59,7 @@ public final class Streams {
    * Sends the selected events after this position, for as long as the client stays.
    *
    * @param early whether it also sends early notices
+   * @param switchesOnce whether long lists of switches are events of their own, sent when they change
    */
   public void open(
       HttpServerResponse response,
@@ -66,7 +67,8 @@ public final class Streams {
       long position,
       AnswerState.Selection selection,
       AnswerExcerpt excerpt,
-      boolean early) {
+      boolean early,
+      boolean switchesOnce) {
     if (!limits.tryOpenStream(token)) {
       meters.refused().increment();
       int most = backend.config().api().streamsPerToken();
@@ -87,6 +89,7 @@ public final class Streams {
             position,
             selection,
             excerpt,
+            switchesOnce,
             () -> backend.isStillValid(token));
     Open entry = new Open(stream, token, early);
     open.add(entry);

@@ -66,7 +66,9 @@ final class Injection {
       case PAUSE_A_THIRD -> pause(third);
       case CUT_COORDINATOR -> isolate(one, everyone);
       case CUT_MINORITY -> {
-        List<Host> side = new ArrayList<>(some(coordinators, coordinators.size() / 2));
+        List<Host> side = new ArrayList<>(some(cluster.voters, cluster.voters.size() / 2));
+        List<Host> others = coordinators.subList(cluster.voters.size(), coordinators.size());
+        side.addAll(some(others, others.size() / 2));
         side.addAll(third);
         yield isolate(side, everyone);
       }
