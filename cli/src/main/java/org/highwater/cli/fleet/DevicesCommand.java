@@ -97,10 +97,9 @@ public final class DevicesCommand extends RemoteCommand {
             Column.number("CLOCK MS", "clock_offset_ms"),
             Column.text("VERSION", "version"),
             Column.text("PROBLEM", "problem")));
-    long connected = rows.stream().filter(device -> device.path("connected").asBoolean()).count();
-    output.say(
-        "\n%s of %s connected."
-            .formatted(reply.path("connected").asLong(connected), reply.path("enrolled").asLong(rows.size())));
+    long away = rows.stream().filter(device -> !device.path("connected").asBoolean()).count();
+    long enrolled = reply.path("enrolled").asLong(rows.size());
+    output.say("\n" + (enrolled - reply.path("disconnected").asLong(away)) + " of " + enrolled + " connected.");
     return 0;
   }
 

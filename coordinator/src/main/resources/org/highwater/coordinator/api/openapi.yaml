@@ -1305,10 +1305,10 @@ components:
         application/json:
           schema:
             type: object
-            required: [enrolled, connected, devices]
+            required: [enrolled, disconnected, devices]
             properties:
               enrolled: {type: integer}
-              connected: {type: integer}
+              disconnected: {type: integer}
               devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     Overview:
       description: No panels if the overview is off.

@@ -43,7 +43,7 @@ class LargeFleetTest extends TwoNodes {
     assertThat(idsAt("/v1/devices?only=slow&only=disconnected")).containsExactly(7_000);
     assertThat(idsAt("/v1/devices/1-1000?only=problems")).containsExactly(5, 6, 1_000);
     Response none = a.get("/v1/devices?top=0");
-    assertThat(none.raw().body()).isEqualTo("{\"enrolled\":100000,\"connected\":99900,\"devices\":[]}");
+    assertThat(none.raw().body()).isEqualTo("{\"enrolled\":100000,\"disconnected\":100,\"devices\":[]}");
   }
 
   @Test

@@ -268,17 +268,21 @@ public final class Cluster implements Closeable {
 
   /** Waits until every coordinator is ready and sees every switch connected. */
   public void awaitHealthy() throws IOException {
-    Startup startup =
-        new Startup(
-            coordinators().stream()
-                .map(process -> new ApiProbe(requireNonNull(process.api()), token()))
-                .toList(),
-            line -> {});
-    startup.awaitCoordinators();
-    startup.awaitSwitches(switchProcesses());
+    awaitCoordinators();
+    startup().awaitSwitches(switchProcesses());
   }
 
-  /** Stops the cluster. */
+  /** Returns when every coordinator is ready. */
+  public void awaitCoordinators() throws IOException {
+    startup().awaitCoordinators();
+  }
+
+  private Startup startup() {
+    return new Startup(
+        coordinators().stream().map(process -> new ApiProbe(requireNonNull(process.api()), token())).toList(),
+        line -> {});
+  }
+
   @Override
   public void close() throws IOException {
     down(directory());

@@ -3,6 +3,7 @@ package org.highwater.lab.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -82,6 +83,20 @@ class SiteOutagesTest {
     }
   }
 
+  @Test
+  void aSiteWithMoreCoordinatorsThanMayFailIsLostAsQuicklyAsAnyOther() {
+    start(Scenario.MANY_SITES, 1);
+    long sentBytes = cluster.seen.uplinks.coordinatorsSentBytes();
+    cutOffUntil(LOST + 2);
+    long bytesAnEpoch = (cluster.seen.uplinks.coordinatorsSentBytes() - sentBytes) / 2;
+    timeline.runUntil(Epochs.closeMs(LOST + 2 + EPOCHS_AFTER) + Epochs.DEADLINE_MS);
+
+    assertPromptAnswersOf(switchesElsewhere(), LOST + 2);
+    assertWholeInTheEnd(LOST + 2);
+    // Relaying every statement took 43 MB.
+    assertThat(bytesAnEpoch).isLessThan(12_000_000);
+  }
+
   /** The first cut leaves some switches without their only standby outside their own site. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -98,8 +113,12 @@ class SiteOutagesTest {
   }
 
   private void start(long seed) {
+    start(Scenario.SITES, seed);
+  }
+
+  private void start(Scenario scenario, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    cluster = new SimulatedCluster(Scenario.SITES, timeline, random.split());
+    cluster = new SimulatedCluster(scenario, timeline, random.split());
     for (Host coordinator : cluster.coordinatorHosts()) {
       forWaysOutOf(
           cluster.siteOf(coordinator),

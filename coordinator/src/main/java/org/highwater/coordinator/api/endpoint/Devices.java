@@ -120,7 +120,7 @@ final class Devices {
           ObjectNode counts =
               Json.object()
                   .put("enrolled", all.size())
-                  .put("connected", all.stream().filter(row -> row.device().connected()).count());
+                  .put("disconnected", all.stream().filter(row -> !row.device().connected()).count());
           return ArrayReply.after(
               counts,
               "devices",

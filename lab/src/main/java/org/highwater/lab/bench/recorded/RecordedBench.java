@@ -159,6 +159,8 @@ public final class RecordedBench {
     if (players instanceof Here here) {
       Files.deleteIfExists(playlistFile(cluster.directory()));
       CoreAssignment.pinThisProcess(here.cores().ofPlayers());
+    } else {
+      cluster.awaitCoordinators();
     }
     try (Operators operators = new Operators(cluster.apis(), cluster.token());
         ResourceMonitor gauges = new ResourceMonitor(cluster, load.workload().switches())) {
