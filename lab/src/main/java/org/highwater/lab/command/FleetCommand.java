@@ -37,6 +37,7 @@ import picocli.CommandLine.Option;
       FleetCommand.StartCoordinator.class,
       FleetCommand.StartSwitches.class,
       FleetCommand.Admit.class,
+      FleetCommand.Tally.class,
       FleetCommand.RecordPart.class,
       FleetCommand.Play.class,
       FleetCommand.Wait.class,
@@ -204,6 +205,23 @@ final class FleetCommand {
     }
   }
 
+  @Command(name = "tally", description = "Count this machine's switches' traffic, for the others' recordings.")
+  static final class Tally implements Callable<Integer> {
+    @Mixin DirectoryOption directory;
+
+    @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
+    String part;
+
+    @Option(names = "--tallies", required = true, paramLabel = "DIR", description = "Where its file goes.")
+    Path tallies;
+
+    @Override
+    public Integer call() throws IOException {
+      FleetRecorder.tally(FleetDirectory.open(directory.path), FleetPart.parse(part), tallies, System.err::println);
+      return 0;
+    }
+  }
+
   @Command(name = "record", description = "Record the reports of this machine's switches.")
   static final class RecordPart implements Callable<Integer> {
     @Mixin DirectoryOption directory;
@@ -214,10 +232,13 @@ final class FleetCommand {
     @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
     String part;
 
+    @Option(names = "--tallies", required = true, paramLabel = "DIR", description = "With the file of every other part.")
+    Path tallies;
+
     @Override
     public Integer call() throws IOException {
       FleetRecorder.record(
-          FleetDirectory.open(directory.path), FleetPart.parse(part), new FleetMachine(data, null).recording(), System.err::println);
+          FleetDirectory.open(directory.path), FleetPart.parse(part), tallies, new FleetMachine(data, null).recording(), System.err::println);
       return 0;
     }
   }

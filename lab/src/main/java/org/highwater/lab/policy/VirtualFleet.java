@@ -1,5 +1,8 @@
 package org.highwater.lab.policy;
 
+import org.jspecify.annotations.Nullable;
+import org.highwater.wire.message.Progress;
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +27,16 @@ public final class VirtualFleet {
   /** While set, the switches hear no tuning. */
   boolean coordinatorsDown;
 
+  /** If it is set, it is given after each step what the switches that run have told in all. */
+  public @Nullable Consumer<Progress> tally;
+
+  /**
+   * Those tallies of the rest of the fleet. If there are any, the tuner hears them, and each switch
+   * stands only for itself.
+   */
+  public List<Iterator<Progress>> otherParts = List.of();
+
+  private final Tuner tallier = new Tuner();
   private final Policy policy;
   private final int oneIn;
 
@@ -54,20 +67,41 @@ public final class VirtualFleet {
           each.open(traffic, epoch, plan, program);
         });
     tuner.setPlan(plan);
+    tallier.setPlan(plan);
+    tallier.tuning(Epochs.startMs(epoch));
     Tuning heard = null;
     Tuning sent = tuner.tuning(Epochs.startMs(epoch));
     for (int ms = VirtualSwitch.STEP_MS; ms <= Epochs.LENGTH_MS; ms += VirtualSwitch.STEP_MS) {
       int elapsedMs = ms;
       Tuning tuning = coordinatorsDown ? null : policy.heard(heard);
       atEverySwitch(each -> each.step(elapsedMs, tuning));
-      for (VirtualSwitch each : switches) {
-        for (int copy = 0; each.progress != null && copy < oneIn; copy++) {
-          tuner.hearSwitch(each.id - each.id % oneIn + copy, each.progress);
-        }
-      }
+      long nowMs = Epochs.startMs(epoch) + Math.min(ms, Epochs.LENGTH_MS - 1);
+      hearProgress(nowMs);
       // A step goes by between a switch's telling and the fleet's hearing.
       heard = sent;
-      sent = tuner.tuning(Epochs.startMs(epoch) + Math.min(ms, Epochs.LENGTH_MS - 1));
+      sent = tuner.tuning(nowMs);
+    }
+  }
+
+  private void hearProgress(long nowMs) {
+    for (VirtualSwitch each : switches) {
+      Progress told = each.progress;
+      if (told != null && tally != null) {
+        tallier.hearSwitch(each.id, told);
+      }
+      for (int copy = 0; told != null && copy < oneIn; copy++) {
+        int id = each.id - each.id % oneIn + copy;
+        if (otherParts.isEmpty() || id == each.id) {
+          tuner.hearSwitch(id, told);
+        }
+      }
+    }
+    for (int part = 0; part < otherParts.size(); part++) {
+      tuner.hearPeer(Integer.toString(part), otherParts.get(part).next());
+    }
+    if (tally != null) {
+      tallier.tuning(nowMs);
+      tally.accept(tallier.ownSumsOfLastTuning());
     }
   }
 

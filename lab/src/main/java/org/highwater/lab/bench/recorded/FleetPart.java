@@ -5,10 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.highwater.core.answer.DeviceSet;
 
-/**
- * The switches whose ids leave {@code index} when divided by {@code count}. Each part is a fair
- * sample of the fleet, so the tuner can hear one in place of all.
- */
+/** The switches whose ids leave {@code index} when divided by {@code count}. */
 public record FleetPart(int index, int count) {
   private static final Pattern TEXT = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})");
 
@@ -25,6 +22,11 @@ public record FleetPart(int index, int count) {
       throw new IllegalArgumentException("a part is written as 3/25, and not as " + text);
     }
     return new FleetPart(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)));
+  }
+
+  @Override
+  public String toString() {
+    return index + "/" + count;
   }
 
   public DeviceSet among(int switches) {

@@ -27,9 +27,15 @@ public final class FleetRecorder {
     return plan.queries().size();
   }
 
+  /** Writes the file by which the other parts' recordings know of this part's traffic. */
+  public static void tally(FleetDirectory fleet, FleetPart part, Path tallies, Consumer<String> progress)
+      throws IOException {
+    new Recorder(loadOf(fleet, 0), progress).tally(part, admitted(fleet).plan(), Files.createDirectories(tallies));
+  }
+
   /** Replaces what the directory holds with the reports of one part of the switches. */
   public static void record(
-      FleetDirectory fleet, FleetPart part, Path directory, Consumer<String> progress)
+      FleetDirectory fleet, FleetPart part, Path tallies, Path directory, Consumer<String> progress)
       throws IOException {
     FleetRecording admitted = admitted(fleet);
     Load load = loadOf(fleet, 0);
@@ -37,7 +43,7 @@ public final class FleetRecorder {
     for (long epoch = FleetRecording.FIRST_CALM_EPOCH; epoch <= load.lastEpoch(); epoch++) {
       Files.deleteIfExists(FleetRecording.tapeFile(directory, epoch));
     }
-    new Recorder(load, progress).record(part, admitted.plan(), directory);
+    new Recorder(load, progress).record(part, admitted.plan(), tallies, directory);
   }
 
   /** The plan, without any reports. */

@@ -2,7 +2,12 @@ package org.highwater.lab.bench.recorded;
 
 import static java.util.Objects.requireNonNull;
 
-import org.highwater.core.flow.Hashing;
+import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.message.Progress;
+import java.util.Iterator;
+import java.io.InputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -36,11 +41,15 @@ import org.highwater.lab.traffic.Workload;
  * Makes a {@link FleetRecording} with the product's admission, meters and tuner, in virtual time.
  * Two epochs without queries show admission the traffic, and a third warms the meters up. Where
  * those would take hours, a {@link TrafficPreview} takes their place.
+ *
+ * <p>A large fleet is recorded in parts, each of which runs twice. The first run only tallies its
+ * progress, so that in the second the tuner knows the whole fleet's. One part is no fair sample of
+ * a customer who enters at a few switches, and local thresholds would be far too high for those.
  */
 final class Recorder {
   private static final long FIRST_QUERIED_EPOCH = FleetRecording.FIRST_CALM_EPOCH - 1;
 
-  /** More do not fit in memory at once. The tuner hears those of one pass in place of all. */
+  /** More do not fit in memory at once. */
   private static final int SWITCHES_PER_PASS = 4_000;
 
   private final Load load;
@@ -69,8 +78,11 @@ final class Recorder {
       record(fleet, FleetRecording.FIRST_CALM_EPOCH, plan, directory);
     } else {
       plan = admit();
+      for (int pass = 0; passes > 1 && pass < passes; pass++) {
+        tally(new FleetPart(pass, passes), plan, directory);
+      }
       for (int pass = 0; pass < passes; pass++) {
-        record(new FleetPart(pass, passes), plan, directory);
+        record(new FleetPart(pass, passes), plan, directory, directory);
       }
     }
     FleetRecording.writePlan(directory, plan);
@@ -80,8 +92,50 @@ final class Recorder {
     return admit(trafficWithoutQueries());
   }
 
-  void record(FleetPart part, Plan plan, Path directory) throws IOException {
-    record(fleet(part), FIRST_QUERIED_EPOCH, plan, directory);
+  void tally(FleetPart part, Plan plan, Path tallies) throws IOException {
+    progress.accept("tallying part " + part);
+    VirtualFleet fleet = fleet(part);
+    List<Progress> steps = new ArrayList<>();
+    fleet.tally = steps::add;
+    fleet.tuner.setMergeCapacity(mergeCapacity(plan));
+    for (long epoch = FIRST_QUERIED_EPOCH; epoch <= load.lastEpoch(); epoch++) {
+      run(fleet, epoch, plan);
+    }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    for (Progress step : steps) {
+      step.writeDelimitedTo(bytes);
+    }
+    DurableFiles.write(tallyFile(tallies, part), bytes.toByteArray());
+  }
+
+  void record(FleetPart part, Plan plan, Path tallies, Path directory) throws IOException {
+    List<Iterator<Progress>> others = new ArrayList<>();
+    for (int index = 0; index < part.count(); index++) {
+      if (index != part.index()) {
+        others.add(readTally(tallyFile(tallies, new FleetPart(index, part.count()))).iterator());
+      }
+    }
+    VirtualFleet fleet = fleet(part);
+    fleet.otherParts = others;
+    record(fleet, FIRST_QUERIED_EPOCH, plan, directory);
+  }
+
+  private static Path tallyFile(Path tallies, FleetPart part) {
+    return tallies.resolve("part-" + part.index() + "-of-" + part.count() + ".tally");
+  }
+
+  private static List<Progress> readTally(Path file) throws IOException {
+    List<Progress> steps = new ArrayList<>();
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
+      for (Progress step; (step = Progress.parseDelimitedFrom(in)) != null; ) {
+        steps.add(step);
+      }
+    }
+    return steps;
+  }
+
+  private long mergeCapacity(Plan plan) {
+    return admission.capacity(load.catalog(plan)).budgets().get(Budget.MERGE.ordinal()).limit();
   }
 
   private void record(VirtualFleet fleet, long firstEpoch, Plan plan, Path directory)
@@ -92,8 +146,7 @@ final class Recorder {
                 plan.queries().size(),
                 fleet.switches.size(),
                 workload.switches()));
-    fleet.tuner.setMergeCapacity(
-        admission.capacity(load.catalog(plan)).budgets().get(Budget.MERGE.ordinal()).limit());
+    fleet.tuner.setMergeCapacity(mergeCapacity(plan));
     for (long epoch = firstEpoch; epoch <= load.lastEpoch(); epoch++) {
       run(fleet, epoch, plan);
       if (epoch >= FleetRecording.FIRST_CALM_EPOCH) {
@@ -164,7 +217,10 @@ final class Recorder {
 
   /** Parts that are recorded by different processes must not draw the same numbers. */
   private VirtualFleet fleet(FleetPart part) {
-    SplittableRandom own = new SplittableRandom(Hashing.draw(random.nextLong(), part.index()));
+    SplittableRandom own = random.split();
+    for (int before = 0; before < part.index(); before++) {
+      own = random.split();
+    }
     return new VirtualFleet(workload, part.count(), part.index(), Policy.OURS, own);
   }
 
