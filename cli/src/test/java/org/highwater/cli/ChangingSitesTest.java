@@ -74,7 +74,8 @@ class ChangingSitesTest {
     assertThat(members("drain", "fra1", "--site", "nyc")).isEqualTo(ExitCodes.MALFORMED);
     assertThat(members("drain")).isEqualTo(ExitCodes.MALFORMED);
 
-    assertThat(err.toString()).contains("no aggregator would be left", "no site nyc, only fra, lon");
+    assertThat(err.toString())
+        .contains("no aggregator would be left", "no site nyc, only fra, lon");
     assertThat(each("aggregator")).containsOnly("true");
   }
 
@@ -85,13 +86,19 @@ class ChangingSitesTest {
     assertThat(members).hasSize(3);
 
     assertThat(members("add-from", fileWhoseLastVotes(false))).isZero();
-    assertThat(each("log")).containsExactly("fra1:8401", "fra2:8401", "lon1:8401", "nyc1:1", "nyc2:1");
+    assertThat(each("log"))
+        .containsExactly("fra1:8401", "fra2:8401", "lon1:8401", "nyc1:1", "nyc2:1");
   }
 
   private String fileWhoseLastVotes(boolean votes) throws IOException {
-    String item = "  - {name: %1$s, log: '%1$s:1', peer: '%1$s:2', switches: '%1$s:3', api: 'https://%1$s:4', voter: %2$b}\n";
-    String list = item.formatted("fra1", true) + item.formatted("nyc1", false) + item.formatted("nyc2", votes);
-    return Files.writeString(dir.resolve("nyc1.yaml"), "name: nyc1\ncoordinators:\n" + list).toString();
+    String item =
+        "  - {name: %1$s, log: '%1$s:1', peer: '%1$s:2', switches: '%1$s:3', api: 'https://%1$s:4', voter: %2$b}\n";
+    String list =
+        item.formatted("fra1", true)
+            + item.formatted("nyc1", false)
+            + item.formatted("nyc2", votes);
+    return Files.writeString(dir.resolve("nyc1.yaml"), "name: nyc1\ncoordinators:\n" + list)
+        .toString();
   }
 
   private List<String> each(String field) {
@@ -107,7 +114,10 @@ class ChangingSitesTest {
     } else {
       members.values().stream()
           .filter(one -> !one.path("aggregator").asBoolean())
-          .forEach(one -> one.put("home_to_switches", Math.max(0, one.path("home_to_switches").asInt() - 1)));
+          .forEach(
+              one ->
+                  one.put(
+                      "home_to_switches", Math.max(0, one.path("home_to_switches").asInt() - 1)));
     }
     ObjectNode status = JSON.createObjectNode().put("ready", true);
     status.putArray("coordinators").addAll(members.values());

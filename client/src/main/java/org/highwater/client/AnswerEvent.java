@@ -1,20 +1,22 @@
 package org.highwater.client;
 
-import org.highwater.core.json.SplitAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.SplitAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One answer or revision from a stream, not yet parsed.
  *
  * @param id its position in the stream, good on every coordinator
- * @param parts its JSON. Long lists of switches are sent once, and shared by the answers that have them
+ * @param parts its JSON. Long lists of switches are sent once, and shared by the answers that have
+ *     them
  * @param arrivedAtMs the Unix millisecond at which its last byte was read
  */
-public record AnswerEvent(@Nullable String id, SplitAnswer parts, long arrivedAtMs, URI coordinator) {
+public record AnswerEvent(
+    @Nullable String id, SplitAnswer parts, long arrivedAtMs, URI coordinator) {
   public AnswerEvent(@Nullable String id, byte[] data, long arrivedAtMs, URI coordinator) {
     this(id, SplitAnswer.whole(data), arrivedAtMs, coordinator);
   }

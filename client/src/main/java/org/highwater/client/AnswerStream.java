@@ -1,6 +1,5 @@
 package org.highwater.client;
 
-import org.highwater.core.json.SplitAnswer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import org.highwater.core.json.SplitAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**

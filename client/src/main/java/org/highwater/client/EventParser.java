@@ -2,9 +2,9 @@ package org.highwater.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.highwater.core.json.SplitAnswer;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import org.highwater.core.json.SplitAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts one connection's bytes into server-sent events. An unfinished event is never handed on. */

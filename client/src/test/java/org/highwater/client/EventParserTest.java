@@ -1,7 +1,7 @@
 package org.highwater.client;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -53,7 +53,8 @@ class EventParserTest {
       List<String> events = new ArrayList<>();
       EventParser parser =
           new EventParser(
-              (id, data) -> events.add(id + "=" + (data == null ? null : new String(data.join(), UTF_8))));
+              (id, data) ->
+                  events.add(id + "=" + (data == null ? null : new String(data.join(), UTF_8))));
       for (int at = 0; at < STREAM.length; at += step) {
         parser.accept(
             Arrays.copyOfRange(STREAM, at, at + step), Math.min(step, STREAM.length - at));

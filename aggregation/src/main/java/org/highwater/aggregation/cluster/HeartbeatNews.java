@@ -62,7 +62,10 @@ final class HeartbeatNews {
     if (heard == null) {
       throw new BadFrameException("a heartbeat repeats switches that were never named");
     }
-    return heartbeat.toBuilder().setSwitches(heard.atHome()).setKeepingUp(heard.keepingUp()).build();
+    return heartbeat.toBuilder()
+        .setSwitches(heard.atHome())
+        .setKeepingUp(heard.keepingUp())
+        .build();
   }
 
   /** The next connection begins anew, and all holdings are announced again on it. */

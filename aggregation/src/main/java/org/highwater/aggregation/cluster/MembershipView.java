@@ -1,15 +1,15 @@
 package org.highwater.aggregation.cluster;
 
-import java.util.function.LongPredicate;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.core.catalog.Member;

@@ -1,10 +1,11 @@
 package org.highwater.aggregation.cluster;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.Set;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.highwater.core.catalog.Member;

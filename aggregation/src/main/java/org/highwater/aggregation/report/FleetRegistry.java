@@ -1,12 +1,12 @@
 package org.highwater.aggregation.report;
 
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -48,14 +48,16 @@ final class FleetRegistry implements Fleet {
   /** Too old to be taken for fresh, whatever the switch's wait for exports. */
   private static final int RESTORED_AGE_EPOCHS = TrafficStats.MAX_FRESH_EPOCHS + 1;
 
-  /** A set is read only when it differs from the last, since a large fleet's has thousands of ranges. */
+  /**
+   * A set is read only when it differs from the last, since a large fleet's has thousands of
+   * ranges.
+   */
   private record Told(ByteString written, BitSet switches, long heardMs) {
     static Told of(ByteString written, @Nullable Told last, long nowMs) {
       boolean same = last != null && last.written().equals(written);
       return new Told(written, same ? last.switches() : SwitchSets.read(written), nowMs);
     }
   }
-
 
   private final Clock clock;
   private final PeerMesh mesh;
@@ -117,7 +119,9 @@ final class FleetRegistry implements Fleet {
       Deque<Told> sets = named.computeIfAbsent(coordinator, _ -> new ArrayDeque<>());
       Told keepingUp = Told.of(heartbeat.getKeepingUp(), sets.peekLast(), now);
       sets.removeIf(
-          each -> now - each.heardMs() > TimeBudget.EXPIRY_MS || each.written().equals(keepingUp.written()));
+          each ->
+              now - each.heardMs() > TimeBudget.EXPIRY_MS
+                  || each.written().equals(keepingUp.written()));
       sets.add(keepingUp);
     }
   }

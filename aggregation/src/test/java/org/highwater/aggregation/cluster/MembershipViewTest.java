@@ -2,12 +2,12 @@ package org.highwater.aggregation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.function.BiFunction;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -272,17 +272,24 @@ class MembershipViewTest {
   /** They have 2^30 smallest covers. */
   @Example
   void sixtyCoordinatorsThatLoseEachOtherInPairsGetAView() {
-    List<String> names = IntStream.range(0, 5).mapToObj(at -> site(at, 12)).flatMap(List::stream).toList();
+    List<String> names =
+        IntStream.range(0, 5).mapToObj(at -> site(at, 12)).flatMap(List::stream).toList();
     List<LinkState> states = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       String other = names.get(i ^ 1);
       states.add(
-          LinkState.newBuilder().setName(names.get(i)).addLate(other).addRecentlyLate(other).addSilent(other).build());
+          LinkState.newBuilder()
+              .setName(names.get(i))
+              .addLate(other)
+              .addRecentlyLate(other)
+              .addSilent(other)
+              .build());
     }
     MembershipView view = viewOfSites(states, 12);
 
     assertThat(view.members()).hasSize(30);
-    assertThat(states).allMatch(state -> view.contains(state.getName()) != view.contains(state.getSilent(0)));
+    assertThat(states)
+        .allMatch(state -> view.contains(state.getName()) != view.contains(state.getSilent(0)));
   }
 
   /** What the other four sites of four say, if their links to the first were lately late. */
@@ -291,7 +298,8 @@ class MembershipViewTest {
     List<LinkState> states = new ArrayList<>();
     for (int at = 1; at < 5; at++) {
       for (String name : site(at, 4)) {
-        LinkState.Builder state = LinkState.newBuilder().setName(name).addAllRecentlyLate(site(0, 4));
+        LinkState.Builder state =
+            LinkState.newBuilder().setName(name).addAllRecentlyLate(site(0, 4));
         states.add(besides.apply(state, site(0, 4)).build());
       }
     }
@@ -307,7 +315,9 @@ class MembershipViewTest {
     List<Member> all = new ArrayList<>();
     for (int at = 0; at < 5; at++) {
       for (String name : site(at, size)) {
-        all.add(new Member(name, name, name, name, name, name.endsWith("00"), true).inSite("site" + at));
+        all.add(
+            new Member(name, name, name, name, name, name.endsWith("00"), true)
+                .inSite("site" + at));
       }
     }
     return MembershipView.of(all, states, states.stream().map(LinkState::getName).toList());

@@ -1,27 +1,27 @@
 package org.highwater.cli.admin;
 
-import java.io.InterruptedIOException;
-import org.highwater.coordinator.config.CoordinatorConfig;
-import org.highwater.core.catalog.Member;
-import org.highwater.cli.exit.CommandException;
-import java.time.Instant;
-import java.time.Duration;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.highwater.cli.cert.AuthorityOption;
+import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.revocation.Revocation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -151,7 +151,8 @@ public final class MembersCommand {
         if (member.voter()) {
           throw new CommandException(
               ExitCodes.MALFORMED,
-              "the voters are fixed, so %s needs 'voter: false' in %s. Nothing was added".formatted(member.name(), file));
+              "the voters are fixed, so %s needs 'voter: false' in %s. Nothing was added"
+                  .formatted(member.name(), file));
         }
       }
       if (present.size() + lacking.size() > Member.MAX_COUNT) {
@@ -191,37 +192,49 @@ public final class MembersCommand {
       requireKnown(sites, all, "site", "site");
       List<JsonNode> chosen =
           all.stream()
-              .filter(one -> names.contains(one.path("name").asText()) || sites.contains(one.path("site").asText()))
+              .filter(
+                  one ->
+                      names.contains(one.path("name").asText())
+                          || sites.contains(one.path("site").asText()))
               .toList();
       if (chosen.isEmpty()) {
         throw new CommandException(ExitCodes.MALFORMED, "name a coordinator, or give --site");
       }
-      if (!aggregates && all.stream().allMatch(one -> chosen.contains(one) || !one.path("aggregator").asBoolean())) {
+      if (!aggregates
+          && all.stream()
+              .allMatch(one -> chosen.contains(one) || !one.path("aggregator").asBoolean())) {
         throw new CommandException(
             ExitCodes.MALFORMED, "no aggregator would be left, so nothing was changed");
       }
       for (JsonNode member : chosen) {
         if (member.path("aggregator").asBoolean() != aggregates) {
-          ObjectNode body = member.<ObjectNode>deepCopy().retain("log", "peer", "switches", "api", "voter");
-          client.call(Request.put(path(member.path("name").asText()), body.put("aggregator", aggregates)));
+          ObjectNode body =
+              member.<ObjectNode>deepCopy().retain("log", "peer", "switches", "api", "voter");
+          client.call(
+              Request.put(path(member.path("name").asText()), body.put("aggregator", aggregates)));
         }
       }
       return namesOf(chosen);
     }
 
-    private static void requireKnown(List<String> given, List<JsonNode> all, String field, String what) {
+    private static void requireKnown(
+        List<String> given, List<JsonNode> all, String field, String what) {
       Set<String> known = new TreeSet<>();
       all.forEach(one -> known.add(one.path(field).asText()));
       for (String one : given) {
         if (!known.contains(one)) {
           throw new CommandException(
-              ExitCodes.MALFORMED, "there is no %s %s, only %s".formatted(what, one, String.join(", ", known)));
+              ExitCodes.MALFORMED,
+              "there is no %s %s, only %s".formatted(what, one, String.join(", ", known)));
         }
       }
     }
   }
 
-  @Command(name = "drain", description = "Move all switches off some coordinators or a site, and wait until they have moved.")
+  @Command(
+      name = "drain",
+      description =
+          "Move all switches off some coordinators or a site, and wait until they have moved.")
   static final class Drain extends SetAggregating {
     /** Four times the three epochs in which switches move. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -246,7 +259,8 @@ public final class MembersCommand {
           return print(status, output);
         }
         if (Instant.now().isAfter(end)) {
-          output.note("Not all switches are known to have moved. Check that they reach the other aggregators.");
+          output.note(
+              "Not all switches are known to have moved. Check that they reach the other aggregators.");
           print(status, output);
           return ExitCodes.ATTENTION;
         }
@@ -260,7 +274,9 @@ public final class MembersCommand {
     }
   }
 
-  @Command(name = "resume", description = "Let drained coordinators, or a drained site, take reports again.")
+  @Command(
+      name = "resume",
+      description = "Let drained coordinators, or a drained site, take reports again.")
   static final class Resume extends SetAggregating {
     @Override
     protected int run(HighwaterClient client, Output output) {

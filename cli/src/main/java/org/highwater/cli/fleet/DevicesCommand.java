@@ -1,12 +1,11 @@
 package org.highwater.cli.fleet;
 
-import org.highwater.cli.exit.CommandException;
-import java.util.StringJoiner;
-import java.util.Locale;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.names.NameDevicesCommand;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
@@ -32,7 +31,11 @@ public final class DevicesCommand extends RemoteCommand {
   private static final String IDS = "Switch ids, such as 7 or 0-15,20.";
 
   enum Order {
-    ID, COUNTERS, UPLINK, TRAFFIC, CLOCK
+    ID,
+    COUNTERS,
+    UPLINK,
+    TRAFFIC,
+    CLOCK
   }
 
   @Option(names = "--ids", paramLabel = "IDS", description = IDS)
@@ -99,7 +102,12 @@ public final class DevicesCommand extends RemoteCommand {
             Column.text("PROBLEM", "problem")));
     long away = rows.stream().filter(device -> !device.path("connected").asBoolean()).count();
     long enrolled = reply.path("enrolled").asLong(rows.size());
-    output.say("\n" + (enrolled - reply.path("disconnected").asLong(away)) + " of " + enrolled + " connected.");
+    output.say(
+        "\n"
+            + (enrolled - reply.path("disconnected").asLong(away))
+            + " of "
+            + enrolled
+            + " connected.");
     return 0;
   }
 

@@ -21,10 +21,14 @@ class LargeFleetTest extends TwoNodes {
 
   @BeforeEach
   void enrol() {
-    assertThat(a.send(ADMIN, "PUT", "/v1/devices/0-" + (SWITCHES - 1), null).status()).isEqualTo(200);
+    assertThat(a.send(ADMIN, "PUT", "/v1/devices/0-" + (SWITCHES - 1), null).status())
+        .isEqualTo(200);
     List<Device> devices =
         IntStream.range(0, SWITCHES)
-            .mapToObj(id -> new Device(id, id % 1_000 != 0, "a", id % 7 - 4, id, 0, 0, null, Map.of(), "", 0))
+            .mapToObj(
+                id ->
+                    new Device(
+                        id, id % 1_000 != 0, "a", id % 7 - 4, id, 0, 0, null, Map.of(), "", 0))
             .toList();
     fleet.devices = () -> devices;
   }
@@ -43,7 +47,8 @@ class LargeFleetTest extends TwoNodes {
     assertThat(idsAt("/v1/devices?only=slow&only=disconnected")).containsExactly(7_000);
     assertThat(idsAt("/v1/devices/1-1000?only=problems")).containsExactly(5, 6, 1_000);
     Response none = a.get("/v1/devices?top=0");
-    assertThat(none.raw().body()).isEqualTo("{\"enrolled\":100000,\"disconnected\":100,\"devices\":[]}");
+    assertThat(none.raw().body())
+        .isEqualTo("{\"enrolled\":100000,\"disconnected\":100,\"devices\":[]}");
   }
 
   @Test
@@ -69,6 +74,11 @@ class LargeFleetTest extends TwoNodes {
   }
 
   private List<Integer> idsAt(String path) {
-    return a.get(path).json().path("devices").valueStream().map(one -> one.path("id").asInt()).toList();
+    return a.get(path)
+        .json()
+        .path("devices")
+        .valueStream()
+        .map(one -> one.path("id").asInt())
+        .toList();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.state.machine.Samples.answer;
 
-import org.highwater.core.json.SplitAnswer;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +17,7 @@ import java.util.stream.Stream;
 import org.highwater.coordinator.api.Follower.Event;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.SplitAnswer;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.Samples;

@@ -1,9 +1,10 @@
 package org.highwater.core.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
+
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer's JSON, with its lists of switches apart if they are long. When the switches that an

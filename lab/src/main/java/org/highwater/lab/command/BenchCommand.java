@@ -2,7 +2,6 @@ package org.highwater.lab.command;
 
 import static java.util.Objects.requireNonNull;
 
-import org.highwater.lab.launch.FleetDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +21,7 @@ import org.highwater.lab.bench.recorded.Recordings;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.FleetDirectory;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
@@ -214,11 +214,13 @@ final class BenchCommand implements Callable<Integer> {
     Scenario scenario = Scenario.named(scenarioName);
     if (clusterFile != null && (fault != null || sites().areSeveral())) {
       throw new CommandException(
-          ExitCode.USAGE, "--fault and --sites start a cluster of their own, so leave out --cluster");
+          ExitCode.USAGE,
+          "--fault and --sites start a cluster of their own, so leave out --cluster");
     }
     if ((clusterFile != null && recorded) != (firstEpoch != null)) {
       throw new CommandException(
-          ExitCode.USAGE, "--recorded with --cluster needs --first-epoch, and nothing else takes it");
+          ExitCode.USAGE,
+          "--recorded with --cluster needs --first-epoch, and nothing else takes it");
     }
     if (lateMs != null && (!recorded || smooth || lateMs < 0)) {
       throw new CommandException(
@@ -268,13 +270,16 @@ final class BenchCommand implements Callable<Integer> {
     Cluster cluster = runningCluster();
     FleetDirectory fleet = FleetDirectory.open(cluster.directory());
     var bench =
-        new RecordedBench(settings(scenario, fleet.workload()), fleet, firstEpoch, seals(fleet.workload()));
+        new RecordedBench(
+            settings(scenario, fleet.workload()), fleet, firstEpoch, seals(fleet.workload()));
     bench.drive(cluster);
     return bench.score();
   }
 
   private SealDelays seals(Workload calm) {
-    return smooth ? SealDelays.NONE : SealDelays.of(calm, or(lateMs, SealDelays.USUAL_ALWAYS_LATE_MS));
+    return smooth
+        ? SealDelays.NONE
+        : SealDelays.of(calm, or(lateMs, SealDelays.USUAL_ALWAYS_LATE_MS));
   }
 
   private Bench launch(Scenario scenario) throws IOException, InterruptedException {

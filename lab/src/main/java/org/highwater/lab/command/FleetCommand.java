@@ -1,9 +1,5 @@
 package org.highwater.lab.command;
 
-import org.highwater.lab.recording.SealDelays;
-import org.highwater.lab.recording.Playlist;
-import org.highwater.lab.bench.recorded.FleetRecorder;
-import org.highwater.lab.bench.recorded.FleetPart;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
@@ -15,11 +11,15 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.lab.bench.recorded.FleetPart;
+import org.highwater.lab.bench.recorded.FleetRecorder;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.FleetDirectory;
 import org.highwater.lab.launch.FleetMachine;
 import org.highwater.lab.launch.FleetMachine.Usage;
 import org.highwater.lab.launch.Roles;
+import org.highwater.lab.recording.Playlist;
+import org.highwater.lab.recording.SealDelays;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -187,11 +187,17 @@ final class FleetCommand {
     }
   }
 
-  @Command(name = "admit", description = "Make the plan of a recorded run, before the directory is copied.")
+  @Command(
+      name = "admit",
+      description = "Make the plan of a recorded run, before the directory is copied.")
   static final class Admit implements Callable<Integer> {
     @Mixin DirectoryOption directory;
 
-    @Option(names = "--queries", required = true, paramLabel = "N", description = "Of the standard mix.")
+    @Option(
+        names = "--queries",
+        required = true,
+        paramLabel = "N",
+        description = "Of the standard mix.")
     int queries;
 
     @Override
@@ -199,25 +205,33 @@ final class FleetCommand {
       if (queries < 1) {
         throw new IllegalArgumentException("--queries must be at least 1");
       }
-      int admitted = FleetRecorder.admit(FleetDirectory.open(directory.path), queries, System.err::println);
+      int admitted =
+          FleetRecorder.admit(FleetDirectory.open(directory.path), queries, System.err::println);
       System.out.println("Admitted " + admitted + " of " + queries + " queries.");
       return 0;
     }
   }
 
-  @Command(name = "tally", description = "Count this machine's switches' traffic, for the others' recordings.")
+  @Command(
+      name = "tally",
+      description = "Count this machine's switches' traffic, for the others' recordings.")
   static final class Tally implements Callable<Integer> {
     @Mixin DirectoryOption directory;
 
     @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
     String part;
 
-    @Option(names = "--tallies", required = true, paramLabel = "DIR", description = "Where its file goes.")
+    @Option(
+        names = "--tallies",
+        required = true,
+        paramLabel = "DIR",
+        description = "Where its file goes.")
     Path tallies;
 
     @Override
     public Integer call() throws IOException {
-      FleetRecorder.tally(FleetDirectory.open(directory.path), FleetPart.parse(part), tallies, System.err::println);
+      FleetRecorder.tally(
+          FleetDirectory.open(directory.path), FleetPart.parse(part), tallies, System.err::println);
       return 0;
     }
   }
@@ -232,25 +246,39 @@ final class FleetCommand {
     @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
     String part;
 
-    @Option(names = "--tallies", required = true, paramLabel = "DIR", description = "With the file of every other part.")
+    @Option(
+        names = "--tallies",
+        required = true,
+        paramLabel = "DIR",
+        description = "With the file of every other part.")
     Path tallies;
 
     @Override
     public Integer call() throws IOException {
       FleetRecorder.record(
-          FleetDirectory.open(directory.path), FleetPart.parse(part), tallies, new FleetMachine(data, null).recording(), System.err::println);
+          FleetDirectory.open(directory.path),
+          FleetPart.parse(part),
+          tallies,
+          new FleetMachine(data, null).recording(),
+          System.err::println);
       return 0;
     }
   }
 
-  @Command(name = "play", description = "Connect the switches that were recorded here, and play their reports.")
+  @Command(
+      name = "play",
+      description = "Connect the switches that were recorded here, and play their reports.")
   static final class Play implements Callable<Integer> {
     @Mixin StartOptions start;
 
     @Option(names = "--part", required = true, paramLabel = "K/N", description = PART)
     String part;
 
-    @Option(names = "--first-epoch", required = true, paramLabel = "EPOCH", description = "Unix time over 5 s; the same on every machine.")
+    @Option(
+        names = "--first-epoch",
+        required = true,
+        paramLabel = "EPOCH",
+        description = "Unix time over 5 s; the same on every machine.")
     long firstEpoch;
 
     @Option(names = "--smooth", description = "No switch seals late.")
@@ -265,7 +293,9 @@ final class FleetCommand {
                   fleet,
                   FleetPart.parse(part).among(fleet.workload().switches()),
                   Playlist.calmFrom(firstEpoch),
-                  smooth ? SealDelays.NONE : SealDelays.of(fleet.workload(), SealDelays.USUAL_ALWAYS_LATE_MS),
+                  smooth
+                      ? SealDelays.NONE
+                      : SealDelays.of(fleet.workload(), SealDelays.USUAL_ALWAYS_LATE_MS),
                   start.jvm);
       System.out.println("Started " + started + " processes.");
       return 0;

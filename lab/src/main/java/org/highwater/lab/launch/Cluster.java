@@ -279,7 +279,9 @@ public final class Cluster implements Closeable {
 
   private Startup startup() {
     return new Startup(
-        coordinators().stream().map(process -> new ApiProbe(requireNonNull(process.api()), token())).toList(),
+        coordinators().stream()
+            .map(process -> new ApiProbe(requireNonNull(process.api()), token()))
+            .toList(),
         line -> {});
   }
 

@@ -1,9 +1,7 @@
 package org.highwater.lab.launch;
 
-import org.highwater.lab.recording.SealDelays;
-import org.highwater.lab.recording.Playlist;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import java.util.function.Consumer;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
+import org.highwater.lab.recording.Playlist;
+import org.highwater.lab.recording.SealDelays;
 import org.highwater.lab.traffic.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,11 @@ public final class FleetMachine {
 
   /** Starts players for these switches, and returns how many at once. */
   public int startPlayers(
-      FleetDirectory fleet, DeviceSet ids, Playlist playlist, SealDelays seals, List<String> jvmOptions)
+      FleetDirectory fleet,
+      DeviceSet ids,
+      Playlist playlist,
+      SealDelays seals,
+      List<String> jvmOptions)
       throws IOException {
     if (!Files.isDirectory(recording())) {
       throw new IOException(recording() + " is absent: run 'lab fleet record' first");
@@ -132,13 +136,7 @@ public final class FleetMachine {
       String name = Packing.name(group);
       List<String> command =
           commands.switches(
-              name,
-              group,
-              groups.size(),
-              blueprint.members(),
-              fleet.tls(),
-              traffic,
-              jvmOptions);
+              name, group, groups.size(), blueprint.members(), fleet.tls(), traffic, jvmOptions);
       if (!running.containsKey(name)) {
         planned.add(LabProcess.switches(name, group, null, log(name), command));
       }

@@ -67,7 +67,9 @@ public sealed interface SwitchTraffic {
    */
   record Recorded(Path recording, Path playlist, int switches, SealDelays seals)
       implements SwitchTraffic {
-    /** Each has a connection to every holder of its reports, and a process has limited descriptors. */
+    /**
+     * Each has a connection to every holder of its reports, and a process has limited descriptors.
+     */
     public static final int SWITCHES_PER_PLAYER = 3_400;
 
     @Override

@@ -1,9 +1,7 @@
 package org.highwater.lab.policy;
 
-import org.jspecify.annotations.Nullable;
-import org.highwater.wire.message.Progress;
-import java.util.Iterator;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,7 +12,9 @@ import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The product's meters and tuner in virtual time. A fleet that is too large to run whole can be

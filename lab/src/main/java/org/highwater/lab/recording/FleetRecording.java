@@ -2,10 +2,10 @@ package org.highwater.lab.recording;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.file.StandardCopyOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

@@ -3,7 +3,6 @@ package org.highwater.lab.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +20,7 @@ import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.NetworkPath;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

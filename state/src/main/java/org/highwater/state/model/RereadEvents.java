@@ -1,7 +1,7 @@
 package org.highwater.state.model;
 
-import org.highwater.core.json.SplitAnswer;
 import java.util.LinkedHashMap;
+import org.highwater.core.json.SplitAnswer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,8 @@ public final class RereadEvents {
   /** As much as {@link RecentEvents} holds. */
   private static final long MAX_BYTES = 24 << 20;
 
-  private final LinkedHashMap<Long, SplitAnswer> leastRecentFirst = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Long, SplitAnswer> leastRecentFirst =
+      new LinkedHashMap<>(16, 0.75f, true);
   private long bytes;
 
   /** The event's JSON; null if it is not here. */

@@ -1,23 +1,23 @@
 package org.highwater.coordinator.api.endpoint;
 
-import org.highwater.coordinator.api.call.ArrayReply;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.function.ToLongFunction;
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.TreeSet;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.BitSet;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -120,7 +120,9 @@ final class Devices {
           ObjectNode counts =
               Json.object()
                   .put("enrolled", all.size())
-                  .put("disconnected", all.stream().filter(row -> !row.device().connected()).count());
+                  .put(
+                      "disconnected",
+                      all.stream().filter(row -> !row.device().connected()).count());
           return ArrayReply.after(
               counts,
               "devices",

@@ -1,9 +1,9 @@
 package org.highwater.coordinator.api.endpoint;
 
-import java.util.Objects;
 import io.vertx.core.Future;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -60,7 +60,8 @@ final class StreamRequests {
         (query, epoch) -> epoch >= fromEpoch && (queries.isEmpty() || queries.contains(query));
     Reply stream =
         response -> {
-          streams.open(response, call.token(), position, selection, excerpt, early, switches.equals("once"));
+          streams.open(
+              response, call.token(), position, selection, excerpt, early, switches.equals("once"));
           return Future.succeededFuture();
         };
     return stream.withHeader("Highwater-Oldest-Epoch", Long.toString(answers().oldestEpoch()));

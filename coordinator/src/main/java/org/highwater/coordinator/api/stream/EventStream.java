@@ -2,13 +2,13 @@ package org.highwater.coordinator.api.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -257,7 +257,8 @@ final class EventStream {
         start += part.remaining();
       }
       position = event.position();
-      sentLists = sendsSwitchesOnce && !event.answer().isWhole() ? event.answer().lists() : sentLists;
+      sentLists =
+          sendsSwitchesOnce && !event.answer().isWhole() ? event.answer().lists() : sentLists;
       partBytes = 0;
       meters.events().increment();
     }

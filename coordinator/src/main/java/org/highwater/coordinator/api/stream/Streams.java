@@ -59,7 +59,8 @@ public final class Streams {
    * Sends the selected events after this position, for as long as the client stays.
    *
    * @param early whether it also sends early notices
-   * @param switchesOnce whether long lists of switches are events of their own, sent when they change
+   * @param switchesOnce whether long lists of switches are events of their own, sent when they
+   *     change
    */
   public void open(
       HttpServerResponse response,

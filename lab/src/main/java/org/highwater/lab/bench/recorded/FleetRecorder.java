@@ -28,9 +28,11 @@ public final class FleetRecorder {
   }
 
   /** Writes the file by which the other parts' recordings know of this part's traffic. */
-  public static void tally(FleetDirectory fleet, FleetPart part, Path tallies, Consumer<String> progress)
+  public static void tally(
+      FleetDirectory fleet, FleetPart part, Path tallies, Consumer<String> progress)
       throws IOException {
-    new Recorder(loadOf(fleet, 0), progress).tally(part, admitted(fleet).plan(), Files.createDirectories(tallies));
+    new Recorder(loadOf(fleet, 0), progress)
+        .tally(part, admitted(fleet).plan(), Files.createDirectories(tallies));
   }
 
   /** Replaces what the directory holds with the reports of one part of the switches. */

@@ -32,7 +32,9 @@ record Load(Workload workload, List<Query> offered, double headroom, List<Member
         headroom,
         IntStream.range(0, roles.count())
             .mapToObj(
-                at -> new Member("coordinator-" + at, "", "", "", "", roles.votes(at), roles.aggregates(at)))
+                at ->
+                    new Member(
+                        "coordinator-" + at, "", "", "", "", roles.votes(at), roles.aggregates(at)))
             .toList());
   }
 

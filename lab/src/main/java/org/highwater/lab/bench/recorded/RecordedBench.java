@@ -2,7 +2,6 @@ package org.highwater.lab.bench.recorded;
 
 import static java.util.Objects.requireNonNull;
 
-import org.highwater.lab.launch.FleetDirectory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
@@ -35,6 +34,7 @@ import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
 import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.FleetDirectory;
 import org.highwater.lab.launch.LabProcess;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.Roles;
@@ -125,7 +125,8 @@ public final class RecordedBench {
       Bench.Settings settings, FleetDirectory fleet, long firstEpoch, SealDelays seals)
       throws IOException {
     if (!settings.scenario().equals("standard") || settings.windows() > 0) {
-      throw new IllegalArgumentException("a fleet plays only the standard scenario, without windows");
+      throw new IllegalArgumentException(
+          "a fleet plays only the standard scenario, without windows");
     }
     this.settings = settings;
     this.seals = seals;
@@ -151,7 +152,9 @@ public final class RecordedBench {
     String ofPlayers = cores.ofPlayers();
     IntStream.range(0, switches).forEach(id -> spec.pin("switch-" + id, ofPlayers));
     spec.pin(LabSpec.DELAY_LINE, ofPlayers);
-    int processes = sites.count() * Math.ceilDiv(switches, sites.count() * SwitchTraffic.Recorded.SWITCHES_PER_PLAYER);
+    int processes =
+        sites.count()
+            * Math.ceilDiv(switches, sites.count() * SwitchTraffic.Recorded.SWITCHES_PER_PLAYER);
     return spec.switchesPerProcess(Math.ceilDiv(switches, processes));
   }
 
@@ -177,7 +180,9 @@ public final class RecordedBench {
       long lastEpoch;
       try (var _ =
           new ProcessorTheft(
-              cluster, seals.isRough() && players instanceof Here ? cluster.coordinators() : List.of(), seals.seed())) {
+              cluster,
+              seals.isRough() && players instanceof Here ? cluster.coordinators() : List.of(),
+              seals.seed())) {
         lastEpoch = playThrough(cluster, operators, playlist);
       }
       List<ResourceUsage> readings = gauges.stop();
@@ -200,7 +205,13 @@ public final class RecordedBench {
       audit = Audit.ofEveryAnswer(load.workload(), transcript, run.dues(), check::check);
       extent.add(check.extent());
     } else {
-      audit = Audit.of(load.workload(), run.playlist()::recordedEpoch, transcript, run.dues(), settings.oracleTime());
+      audit =
+          Audit.of(
+              load.workload(),
+              run.playlist()::recordedEpoch,
+              transcript,
+              run.dues(),
+              settings.oracleTime());
     }
     Outcome outcome =
         new Outcome(
@@ -226,8 +237,7 @@ public final class RecordedBench {
         true,
         Runtime.getRuntime().availableProcessors() + " cores, Java " + Runtime.version().feature(),
         load.members().size(),
-        Stream.concat(Check.promises(outcome, figures).stream(), extent.stream())
-            .toList(),
+        Stream.concat(Check.promises(outcome, figures).stream(), extent.stream()).toList(),
         scenario.recordedCriteria(outcome, figures),
         figures);
   }
@@ -275,7 +285,8 @@ public final class RecordedBench {
   private static Playlist requireInForce(List<Submission> submissions, Playlist playlist)
       throws IOException {
     if (firstEpochOfAll(submissions) > playlist.firstEpoch()) {
-      throw new IOException("the queries came into force after the epoch in which the players begin");
+      throw new IOException(
+          "the queries came into force after the epoch in which the players begin");
     }
     return playlist;
   }
@@ -293,7 +304,9 @@ public final class RecordedBench {
         cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new));
     cluster.awaitHealthy();
     long firstEpoch =
-        Math.max(firstEpochOfAll(submissions), Epochs.at(System.currentTimeMillis() + Epochs.DEADLINE_MS) + 1);
+        Math.max(
+            firstEpochOfAll(submissions),
+            Epochs.at(System.currentTimeMillis() + Epochs.DEADLINE_MS) + 1);
     Playlist playlist =
         load.event()
             .map(

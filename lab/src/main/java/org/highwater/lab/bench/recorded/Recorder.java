@@ -2,19 +2,17 @@ package org.highwater.lab.bench.recorded;
 
 import static java.util.Objects.requireNonNull;
 
-import org.highwater.wire.disk.DurableFiles;
-import org.highwater.wire.message.Progress;
-import java.util.Iterator;
-import java.io.InputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -36,6 +34,8 @@ import org.highwater.lab.policy.VirtualSwitch;
 import org.highwater.lab.recording.FleetRecording;
 import org.highwater.lab.recording.Tape;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.message.Progress;
 
 /**
  * Makes a {@link FleetRecording} with the product's admission, meters and tuner, in virtual time.
@@ -142,10 +142,7 @@ final class Recorder {
       throws IOException {
     progress.accept(
         "recording %d queries on %,d of %,d switches"
-            .formatted(
-                plan.queries().size(),
-                fleet.switches.size(),
-                workload.switches()));
+            .formatted(plan.queries().size(), fleet.switches.size(), workload.switches()));
     fleet.tuner.setMergeCapacity(mergeCapacity(plan));
     for (long epoch = firstEpoch; epoch <= load.lastEpoch(); epoch++) {
       run(fleet, epoch, plan);

@@ -1,18 +1,19 @@
 package org.highwater.lab.bench.score;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.LongUnaryOperator;
-import java.util.IdentityHashMap;
-import java.util.Map;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -74,7 +75,9 @@ public final class Audit {
 
   /** Checks each claim as if it were of the epoch whose traffic it had. */
   private static List<Wrong> checkAs(
-      LongUnaryOperator trafficEpoch, List<Claim> claims, Function<List<Claim>, List<Wrong>> check) {
+      LongUnaryOperator trafficEpoch,
+      List<Claim> claims,
+      Function<List<Claim>, List<Wrong>> check) {
     Map<Claim, Claim> originals = new IdentityHashMap<>();
     for (Claim claim : claims) {
       long epoch = trafficEpoch.applyAsLong(claim.answer().epoch());
@@ -82,7 +85,9 @@ public final class Audit {
     }
     return check.apply(List.copyOf(originals.keySet())).stream()
         .map(found -> new Wrong(requireNonNull(originals.get(found.claim())), found.faults()))
-        .sorted(Comparator.comparingLong((Wrong found) -> found.claim().answer().epoch()).thenComparingLong(found -> found.claim().answer().query()))
+        .sorted(
+            Comparator.comparingLong((Wrong found) -> found.claim().answer().epoch())
+                .thenComparingLong(found -> found.claim().answer().query()))
         .toList();
   }
 
@@ -92,10 +97,27 @@ public final class Audit {
     return new Claim(
         claim.query(),
         new Answer(
-            read.query(), epoch, read.revision(), read.status(), read.reason(), read.publishedAtMs(),
-            read.late(), read.contributors(), read.missing(), read.total(), read.threshold(),
-            read.epsilon(), read.delta(), read.keys(), read.traffic(), read.lists(), read.sampled(),
-            read.version(), epoch, Map.of(), read.unlistedUpper()));
+            read.query(),
+            epoch,
+            read.revision(),
+            read.status(),
+            read.reason(),
+            read.publishedAtMs(),
+            read.late(),
+            read.contributors(),
+            read.missing(),
+            read.total(),
+            read.threshold(),
+            read.epsilon(),
+            read.delta(),
+            read.keys(),
+            read.traffic(),
+            read.lists(),
+            read.sampled(),
+            read.version(),
+            epoch,
+            Map.of(),
+            read.unlistedUpper()));
   }
 
   /** With a check that is fast enough to take every answer whole, but for windows. */

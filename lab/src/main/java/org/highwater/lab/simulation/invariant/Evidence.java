@@ -2,7 +2,6 @@ package org.highwater.lab.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import org.highwater.lab.simulation.cluster.Scenario;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.highwater.lab.history.AnswerHistory;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
+import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Traffic;
 import org.highwater.lab.simulation.fault.Fault;
