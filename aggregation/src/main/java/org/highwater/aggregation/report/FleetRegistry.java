@@ -54,8 +54,9 @@ final class FleetRegistry implements Fleet {
    */
   private record Told(ByteString written, BitSet switches, long heardMs) {
     static Told of(ByteString written, @Nullable Told last, long nowMs) {
-      boolean same = last != null && last.written().equals(written);
-      return new Told(written, same ? last.switches() : SwitchSets.read(written), nowMs);
+      return last != null && last.written().equals(written)
+          ? new Told(written, last.switches(), nowMs)
+          : new Told(written, SwitchSets.read(written), nowMs);
     }
   }
 
