@@ -78,7 +78,7 @@ public final class Audit {
       LongUnaryOperator trafficEpoch,
       List<Claim> claims,
       Function<List<Claim>, List<Wrong>> check) {
-    Map<Claim, Claim> originals = new IdentityHashMap<>();
+    IdentityHashMap<Claim, Claim> originals = new IdentityHashMap<>();
     for (Claim claim : claims) {
       long epoch = trafficEpoch.applyAsLong(claim.answer().epoch());
       originals.put(epoch == claim.answer().epoch() ? claim : movedTo(epoch, claim), claim);
