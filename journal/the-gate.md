@@ -95,7 +95,7 @@ The change added about 2,100 lines to the product and removed about 150.
 
 ## What is left
 
-- **An input of digests.** An XDP program would write two words a packet into a ring for each receive queue, in the layout of `Digests`, with a word for each change of the millisecond. Its source would spread them over a batch's columns, as `LiveLink` does, and state `queueBytes`. Nothing behind it would change.
+- **An input of digests** has been [built since](digests-from-xdp.md).
 - **Several gates.** Each would have its own queue, and the reader would take parcels from all of them, and a batch of the next epoch only once every queue has reached it. `GatedEpoch` and the samples already take any number.
 - **A cold start.** The warm-up does not run the gate, and a first epoch has nothing to presume.
 - **A flood of several kinds at once,** none of which is half of the traffic, costs the calm price for each packet.

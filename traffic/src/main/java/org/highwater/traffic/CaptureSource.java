@@ -20,16 +20,20 @@ import org.highwater.traffic.packet.CapturedFrame;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.LinkType;
 
-/** The source {@code capture://}: the switch is its own meter, so it knows what it has missed. */
+/**
+ * The sources {@code capture://} and {@code xdp://}: the switch is its own meter, so it knows what
+ * it has missed.
+ */
 final class CaptureSource implements RecordSource {
-  /** The most that a frame takes of a ring, with the kernel's headers. */
-  private static final int SLOT_BYTES = 456;
-
   /** Enough for 200,000 small frames, however many queues the card has. */
   private static final int RING_BYTES = 56_000_000;
 
+  /**
+   * Two million digests. The rest does more in the gate's queue, which all receive queues share.
+   */
+  private static final int XDP_RING_BYTES = 32_000_000;
+
   private final String name;
-  private final int ringRecords;
   private final Clock clock;
   private final Capture capture;
   private final Counters counters = new Counters();
@@ -42,12 +46,11 @@ final class CaptureSource implements RecordSource {
   private long accountedMs;
   private long sealedEpoch;
 
-  CaptureSource(String name, List<String> cards, Clock clock) throws IOException {
+  CaptureSource(String name, List<String> cards, boolean triesXdp, Clock clock) throws IOException {
     this.name = name;
     this.clock = clock;
     losses = new CaptureLosses(counters, clock, why -> name + ": " + Capture.advice(why));
-    capture = Capture.open(cards, RING_BYTES, clock);
-    ringRecords = RING_BYTES / SLOT_BYTES / cards.size();
+    capture = Capture.open(cards, RING_BYTES, triesXdp ? XDP_RING_BYTES : 0, clock);
     partialEpoch = Epochs.at(clock.unixMs());
   }
 
@@ -61,7 +64,7 @@ final class CaptureSource implements RecordSource {
     }
   }
 
-  private final class Filling implements CaptureSink {
+  private final class Filling implements CaptureSink.OfRecords {
     /** A flood of frames that give no record must not keep the switch from its other work. */
     private static final int MOST_TRAINS = 32_768;
 
@@ -70,6 +73,11 @@ final class CaptureSource implements RecordSource {
 
     Filling(RecordBatch batch) {
       this.batch = batch;
+    }
+
+    @Override
+    public RecordBatch batch() {
+      return batch;
     }
 
     @Override
@@ -122,12 +130,12 @@ final class CaptureSource implements RecordSource {
 
   @Override
   public int ringRecords() {
-    return ringRecords;
+    return capture.sureRecords();
   }
 
   @Override
   public int queueBytes() {
-    return Budgets.INPUT_BUFFER_BYTES - RING_BYTES;
+    return Budgets.INPUT_BUFFER_BYTES - capture.ringBytes();
   }
 
   @Override

@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class Sources {
   private static final String CAPTURE = "capture://";
 
+  /**
+   * A capture that takes about a tenth of the kernel's time for a frame. It is not the default,
+   * since no real card has been tried, and attaching a program may reset a card. Use it above a
+   * million packets a second. See journal/digests-from-xdp.md.
+   */
+  private static final String XDP = "xdp://";
+
   private final Clock clock;
   private final LocalProbes probes = new LocalProbes();
   private final Map<InetSocketAddress, UdpListener> ports = new HashMap<>();
@@ -62,7 +69,7 @@ public final class Sources {
   public static void check(String spec, SourceOptions options) {
     ExportSettings.check(spec, options);
     require(
-        !spec.startsWith(CAPTURE)
+        !isCapture(spec)
             || (options.shiftMs() == 0
                 && options.edges().isAll()
                 && options.exports().samplingRate() <= 1),
@@ -81,13 +88,20 @@ public final class Sources {
       UdpListener.bind(
               spec, isHeld(address) ? new InetSocketAddress(address.getAddress(), 0) : address)
           .close();
-    } else if (spec.startsWith(CAPTURE) || Files.isRegularFile(Path.of(spec))) {
+    } else if (isCapture(spec)) {
+      // Attaching XDP could disturb the card, and a refusal would be no error.
+      open(spec.replace(XDP, CAPTURE), options).close();
+    } else if (Files.isRegularFile(Path.of(spec))) {
       open(spec, options).close();
     }
   }
 
   private static boolean isListener(String spec) {
-    return spec.contains("://") && !spec.startsWith(CAPTURE);
+    return spec.contains("://") && !isCapture(spec);
+  }
+
+  private static boolean isCapture(String spec) {
+    return spec.startsWith(CAPTURE) || spec.startsWith(XDP);
   }
 
   private boolean isHeld(InetSocketAddress address) {
@@ -129,8 +143,8 @@ public final class Sources {
 
   /**
    * @param spec the path of a trace or named pipe, {@code -} for standard input, {@code capture://}
-   *     and network cards with commas between, or {@code ipfix://}, {@code netflow://} or {@code
-   *     sflow://} and then the {@code host:port} to listen on
+   *     or {@code xdp://} and network cards with commas between, or {@code ipfix://}, {@code
+   *     netflow://} or {@code sflow://} and then the {@code host:port} to listen on
    * @param maxSamplingRate exports that are sampled more coarsely leave their epochs incomplete
    * @param streamsFile where a listener keeps its {@link KnownStreams}
    * @throws IllegalArgumentException with a line for the operator, if the options make no sense for
@@ -139,10 +153,10 @@ public final class Sources {
   public RecordSource open(
       String spec, SourceOptions options, int maxSamplingRate, @Nullable Path streamsFile)
       throws IOException {
-    if (spec.startsWith(CAPTURE)) {
+    if (isCapture(spec)) {
       check(spec, options);
-      return new CaptureSource(
-          spec, List.of(spec.substring(CAPTURE.length()).split(",", -1)), clock);
+      List<String> cards = List.of(spec.substring(spec.indexOf("//") + 2).split(",", -1));
+      return new CaptureSource(spec, cards, spec.startsWith(XDP), clock);
     }
     if (spec.contains("://")) {
       KnownStreams known =

@@ -62,6 +62,7 @@ public final class Capture implements AutoCloseable {
   /** The last look that was accounted for, and those that the watermark has not passed. */
   private final Deque<Look> looks = new ArrayDeque<>();
 
+  private int ringBytes;
   private long nextLookMs = Long.MIN_VALUE;
   private long watermarkMs;
   private boolean closed;
@@ -75,8 +76,20 @@ public final class Capture implements AutoCloseable {
    * @throws IOException if a card is not there
    */
   public static Capture open(List<String> names, int ringBytes, Clock clock) throws IOException {
+    return open(names, ringBytes, /* xdpBytes= */ 0, clock);
+  }
+
+  /**
+   * Has XDP digest the frames of each card that allows it. Its sinks must be {@link
+   * CaptureSink.OfRecords}.
+   *
+   * @param xdpBytes of all its rings together, if every card allows it now; at most {@code
+   *     ringBytes}
+   */
+  public static Capture open(List<String> names, int ringBytes, int xdpBytes, Clock clock)
+      throws IOException {
     checkNames(names);
-    Capture capture = new Capture(names, ringBytes, clock);
+    Capture capture = new Capture(names, ringBytes, xdpBytes, clock);
     try {
       capture.begin();
       return capture;
@@ -104,11 +117,15 @@ public final class Capture implements AutoCloseable {
     }
   }
 
-  private Capture(List<String> names, int ringBytes, Clock clock) throws IOException {
+  private Capture(List<String> names, int ringBytes, int xdpBytes, Clock clock) throws IOException {
     this.clock = clock;
     clockSteps = new ClockSteps(clock);
     states = new CardStates();
-    cards = names.stream().map(name -> new Card(name, ringBytes / names.size())).toList();
+    cards =
+        names.stream()
+            .map(name -> new Card(name, ringBytes / names.size(), xdpBytes / names.size()))
+            .toList();
+    this.ringBytes = ringBytes;
   }
 
   private void begin() throws IOException {
@@ -130,6 +147,9 @@ public final class Capture implements AutoCloseable {
                   .formatted(other.name, card.name));
         }
       }
+    }
+    if (cards.stream().allMatch(Card::hasXdp)) {
+      ringBytes = cards.stream().mapToInt(Card::keepToXdpBytes).sum();
     }
   }
 
@@ -169,6 +189,16 @@ public final class Capture implements AutoCloseable {
     };
   }
 
+  /** The most that its rings will ever take together. */
+  public int ringBytes() {
+    return ringBytes;
+  }
+
+  /** How many packets the rings hold, even if all come by one card. Any thread may ask. */
+  public int sureRecords() {
+    return cards.stream().mapToInt(Card::sureRecords).min().orElse(0);
+  }
+
   /** No packet is still to come for an epoch that closed by this time. */
   public long watermarkMs() {
     return watermarkMs;
@@ -206,11 +236,11 @@ public final class Capture implements AutoCloseable {
 
   /** Reads the earliest millisecond of one ring, or returns false if no frame is ready. */
   private boolean readEarliest(CaptureSink sink, long nowMs) {
-    PacketRing earliest = null;
+    Ring earliest = null;
     long earliestMs = Long.MAX_VALUE;
     long passedMs = nowMs - IN_FLIGHT_MS;
     for (int card = 0; card < cards.size(); card++) {
-      for (PacketRing ring : cards.get(card).rings) {
+      for (Ring ring : cards.get(card).rings) {
         skipFramesFromAhead(ring, sink, nowMs);
         if (!ring.hasFrame()) {
           ring.passedMs = ring.isEmpty() ? nowMs - IN_FLIGHT_MS : ring.passedMs;
@@ -229,35 +259,40 @@ public final class Capture implements AutoCloseable {
     }
     earliest.passedMs = earliestMs;
     do {
-      earliest.take(frame);
-      pass(sink);
+      long startMs = Epochs.startMs(Epochs.at(watermarkMs));
+      if (earliestMs < startMs - TimeBudget.CLOCK_ERROR_MS) {
+        earliest.skip();
+        sink.gap(Counter.RECORDS_LATE, earliestMs, startMs);
+      } else {
+        // A frame that was on its way to the ring at a close is stamped as it got there.
+        passNext(earliest, Math.max(earliestMs, startMs), sink);
+      }
     } while (sink.hasRoomFor(Segmenter.MOST_TRAINS)
         && earliest.hasFrame()
         && earliest.timeMs() == earliestMs);
     return true;
   }
 
-  private void skipFramesFromAhead(PacketRing ring, CaptureSink sink, long nowMs) {
+  private void skipFramesFromAhead(Ring ring, CaptureSink sink, long nowMs) {
     // The clock is read again, since this thread may have been paused.
     while (ring.hasFrame()
         && ring.timeMs() > nowMs + AHEAD_MS
         && ring.timeMs() > clock.unixMs() + AHEAD_MS) {
-      ring.take(frame);
+      ring.skip();
       sink.gap(Counter.RECORDS_EARLY, nowMs - AHEAD_MS, nowMs);
     }
   }
 
-  private void pass(CaptureSink sink) {
-    long startMs = Epochs.startMs(Epochs.at(watermarkMs));
-    if (frame.timeMs < startMs - TimeBudget.CLOCK_ERROR_MS) {
-      sink.gap(Counter.RECORDS_LATE, frame.timeMs, startMs);
+  private void passNext(Ring ring, long timeMs, CaptureSink sink) {
+    Card card = cards.get(frame.card);
+    card.driver.sawFrame(timeMs);
+    if (ring instanceof XdpTap.Queue queue && queue.digests.isDigest()) {
+      queue.digests.takeDigests(((CaptureSink.OfRecords) sink).batch(), timeMs);
       return;
     }
-    // A frame that was on its way to the ring at a close is stamped as it got there.
-    frame.timeMs = Math.max(frame.timeMs, startMs);
-    Card card = cards.get(frame.card);
-    card.driver.sawFrame(frame.timeMs);
-    if (frame.isDiscardable()) {
+    ring.take(frame);
+    frame.timeMs = timeMs;
+    if (!card.hasXdp() && frame.isDiscardable()) {
       card.bounds.sawDiscardable(frame.timeMs);
     }
     if (frame.merging != Merging.NONE) {
@@ -274,7 +309,7 @@ public final class Capture implements AutoCloseable {
   }
 
   private static void pass(Frame train, int packets, Card card, CaptureSink sink) {
-    if (card.state().hasUncountedXdp()) {
+    if (!card.hasXdp() && card.state().hasUncountedXdp()) {
       card.bounds.sawPastXdp(train.timeMs, packets);
     }
     sink.packets(train, packets);
@@ -336,6 +371,7 @@ public final class Capture implements AutoCloseable {
                     .countedUntilMs(after.card().received(), next.timeMs(), next.endMs()));
         if (after.continues(before)) {
           DropBounds bounds = cards.get(card).bounds;
+          cards.get(card).noteXdpFrames(clock.unixMs());
           InputLoss inRings = bounds.inRings(before, after);
           InputLoss atCard = bounds.beforeRings(before, after, last.timeMs() - DISCARD_MS);
           if (!inRings.isNone()) {

@@ -1,10 +1,17 @@
 package org.highwater.traffic.capture;
 
 import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 
 /** Takes what a {@link Capture} has seen, and what it knows that it has missed. */
 public interface CaptureSink {
+  /** One that takes packets which XDP has parsed already, too. */
+  interface OfRecords extends CaptureSink {
+    /** Where they are appended. */
+    RecordBatch batch();
+  }
+
   /** Whether {@link #packets} may be called so many more times. */
   boolean hasRoomFor(int trains);
 

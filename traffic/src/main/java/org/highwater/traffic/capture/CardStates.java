@@ -55,6 +55,7 @@ final class CardStates implements AutoCloseable {
   private static final int IFLA_LINK_NETNSID = 37;
   private static final int IFLA_XDP = 43;
   private static final int IFLA_XDP_ATTACHED = 2;
+  private static final int IFLA_TARGET_NETNSID = 46;
   private static final int XDP_NONE = 0;
   private static final int XDP_GENERIC = 2;
   private static final int IFLA_INFO_KIND = 1;
@@ -67,6 +68,7 @@ final class CardStates implements AutoCloseable {
   private static final int TX_BYTES = 3;
   private static final int RX_ERRORS = 4;
   private static final int RX_DROPPED = 6;
+  private static final int TX_DROPPED = 7;
   private static final int RX_OVER_ERRORS = 11;
   private static final int RX_FIFO_ERRORS = 14;
   private static final int RX_MISSED_ERRORS = 15;
@@ -224,6 +226,37 @@ final class CardStates implements AutoCloseable {
 
   private boolean hasLro(Link card) throws IOException {
     return (ethtool(card.name(), ETHTOOL_GFLAGS, 2)[1] & ETH_FLAG_LRO) != 0;
+  }
+
+  /** Whether the card gets its frames from a wire or a veth's peer, and from no other software. */
+  boolean isPhysicalOrVeth(int index) throws IOException {
+    Link card = ask(ONE_LINK, index, 0, new byte[0]).getFirst();
+    return card.kind().equals("veth")
+        || (card.kind().isEmpty() && !card.hasParent() && (card.flags() & IFF_LOOPBACK) == 0);
+  }
+
+  /**
+   * What a veth's peer has failed to send; 0 for any other card, or if either has gone. A veth with
+   * an XDP program has a short queue, and only its peer counts the frames that do not fit.
+   */
+  long droppedByPeer(int index) throws IOException {
+    try {
+      Link card = ask(ONE_LINK, index, 0, new byte[0]).getFirst();
+      if (!card.kind().equals("veth")) {
+        return 0;
+      }
+      boolean apart = card.attributes().containsKey(IFLA_LINK_NETNSID);
+      byte[] namespace =
+          inNativeOrder(ByteBuffer.allocate(4)).putInt(card.number(IFLA_LINK_NETNSID)).array();
+      return ask(ONE_LINK, card.number(IFLA_LINK), apart ? IFLA_TARGET_NETNSID : 0, namespace)
+          .getFirst()
+          .count(TX_DROPPED);
+    } catch (CallException e) {
+      if (e.errno == NativeSocket.ENODEV || e.errno == NativeSocket.EINVAL) {
+        return 0;
+      }
+      throw e;
+    }
   }
 
   /** The queues on which the card receives. */

@@ -21,8 +21,19 @@ final class DropBounds {
    * @param openings how often its rings have been made
    * @param shortDrops of the rings for frames of up to {@code shortBytes}
    * @param longDrops of the ring for longer ones
+   * @param byXdp whether the rings are an {@link XdpTap}'s, whose frames are all short and unmerged
    */
-  record Counts(CardState card, int openings, int shortBytes, long shortDrops, long longDrops) {
+  record Counts(
+      CardState card,
+      int openings,
+      int shortBytes,
+      long shortDrops,
+      long longDrops,
+      boolean byXdp) {
+    Counts(CardState card, int openings, int shortBytes, long shortDrops, long longDrops) {
+      this(card, openings, shortBytes, shortDrops, longDrops, false);
+    }
+
     /** Whether the same rings have captured ever since the earlier look. */
     boolean continues(Counts earlier) {
       return openings == earlier.openings && card.continues(earlier.card);
@@ -44,20 +55,27 @@ final class DropBounds {
 
   /** Notes a frame that Linux discards if nothing here wants it. */
   void sawDiscardable(long timeMs) {
-    discardable.add(timeMs, 1);
+    sawDiscardable(timeMs, 1);
+  }
+
+  void sawDiscardable(long timeMs, long frames) {
+    discardable.add(timeMs, frames);
   }
 
   /** Notes captured packets, while an XDP program runs whose verdicts are not counted. */
-  void sawPastXdp(long timeMs, int packets) {
+  void sawPastXdp(long timeMs, long packets) {
     pastXdp.add(timeMs, packets);
   }
 
-  /** What the card received, and an XDP program did not pass on. */
+  /** What the card received, and an XDP program did not pass on, or the capture's own never saw. */
   private long takenByXdp(Counts before, Counts after, long explainedSinceMs) {
-    if (!before.card.hasUncountedXdp() || !after.card.hasUncountedXdp()) {
+    if (!after.byXdp && (!before.card.hasUncountedXdp() || !after.card.hasUncountedXdp())) {
       return 0;
     }
-    long received = after.card.offeredToXdp() - before.card.offeredToXdp();
+    long received =
+        after.byXdp
+            ? after.card.received() - before.card.received()
+            : after.card.offeredToXdp() - before.card.offeredToXdp();
     long ringDrops = after.shortDrops + after.longDrops - before.shortDrops - before.longDrops;
     return pastXdp.unexplained(
         Math.max(0, received - ringDrops), explainedSinceMs - CaptureLosses.CARD_LAG_MS);
@@ -82,17 +100,23 @@ final class DropBounds {
         Math.clamp(after.card.backlogDrops() - before.card.backlogDrops(), 0, discarded);
     long unseen = inBacklog + discardable.unexplained(discarded - inBacklog, explainedSinceMs);
 
-    long missed =
-        after.card.missed() - before.card.missed() + takenByXdp(before, after, explainedSinceMs);
+    // A driver that keeps frames from the capture's own program may do so because they are merged.
+    long taken = takenByXdp(before, after, explainedSinceMs);
+    long missed = after.card.missed() - before.card.missed() + (after.byXdp ? 0 : taken);
     int packetBytes = Math.max(after.card.mtu(), InputSampling.JUMBO_PACKET_BYTES);
     return InputLoss.dropped(missed, missed * packetBytes)
+        .plus(longFrames(after.byXdp ? taken : 0))
         .plus(
-            longestBytes > after.shortBytes
+            longestBytes > after.shortBytes && !after.byXdp
                 ? longFrames(unseen)
                 : shortFrames(unseen, before, after));
   }
 
   private InputLoss shortFrames(long frames, Counts before, Counts after) {
+    if (after.byXdp) {
+      int mtu = Math.max(before.card.mtu(), after.card.mtu());
+      return InputLoss.dropped(frames, frames * (mtu + Card.LINK_HEADER_BYTES));
+    }
     return sawShortMerged || before.card.gro() || after.card.gro()
         ? merged(frames, after.shortBytes)
         : InputLoss.dropped(frames, frames * after.shortBytes);

@@ -14,11 +14,15 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.stream.Stream;
 
-/** A Linux socket of a family that Java has none for. One thread may use it at a time. */
+/**
+ * A Linux socket of a family that Java has none for, or a BPF object. One thread may use it at a
+ * time.
+ */
 @SuppressWarnings("restricted")
 final class NativeSocket implements AutoCloseable {
   static final int EPERM = 1;
   static final int ENODEV = 19;
+  static final int EINVAL = 22;
   static final int EAFNOSUPPORT = 97;
   private static final int EINTR = 4;
 
@@ -26,6 +30,11 @@ final class NativeSocket implements AutoCloseable {
   private static final int SOCK_CLOEXEC = 0x80000;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_SHARED = 1;
+
+  /** On x86-64. */
+  private static final long SYS_BPF = 321;
+
+  private static final int BPF_OBJ_GET_INFO_BY_FD = 15;
 
   /** A system call that failed. */
   static final class CallException extends IOException {
@@ -79,6 +88,11 @@ final class NativeSocket implements AutoCloseable {
           "ioctl",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
           Linker.Option.firstVariadicArg(2));
+  private static final Function SYSCALL =
+      Function.of(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
   private static final Function MMAP =
       Function.of("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final Function MUNMAP = Function.of("munmap", JAVA_INT, ADDRESS, JAVA_LONG);
@@ -95,6 +109,32 @@ final class NativeSocket implements AutoCloseable {
 
   NativeSocket(int family, int type) throws IOException {
     descriptor = (int) call(SOCKET, family, type | SOCK_CLOEXEC, 0);
+  }
+
+  /** The map, program or link that this command of bpf(2) makes. */
+  NativeSocket(int command, MemorySegment attributes) throws IOException {
+    descriptor = (int) bpf(command, attributes);
+  }
+
+  private long bpf(long command, MemorySegment attributes) throws IOException {
+    return call(SYSCALL, SYS_BPF, command, attributes, attributes.byteSize());
+  }
+
+  /** The first words of what Linux tells of a BPF object. */
+  int[] bpfInfo(int words) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment info = arena.allocate(JAVA_INT, words);
+      long descriptorAndLength = info.byteSize() << Integer.SIZE | descriptor;
+      var _ =
+          bpf(
+              BPF_OBJ_GET_INFO_BY_FD,
+              arena.allocateFrom(JAVA_LONG, descriptorAndLength, info.address()));
+      return info.toArray(JAVA_INT);
+    }
+  }
+
+  int descriptor() {
+    return descriptor;
   }
 
   static int pageBytes() {

@@ -18,7 +18,7 @@ import org.highwater.traffic.capture.Frame.Merging;
  * version 3, as in packet(7). The kernel packs frames into a block, and hands the block over when
  * it is full or its time is up. This class owns that layout.
  */
-final class PacketRing implements AutoCloseable {
+final class PacketRing extends Ring implements AutoCloseable {
   /** Small blocks, so that a ring of 12 MB lasts for 38 s even if each has only one frame. */
   private static final int BLOCK_BYTES = Math.max(16 << 10, NativeSocket.pageBytes());
 
@@ -79,14 +79,11 @@ final class PacketRing implements AutoCloseable {
 
   private long drops;
 
-  /** Its reader has taken every frame that is stamped before this. */
-  long passedMs;
-
   /** Takes the frames that are longer than {@code overBytes}, up to {@code mostBytes}. */
   PacketRing(int ifIndex, int overBytes, int mostBytes, int ringBytes) throws IOException {
     // With no protocol, the socket takes nothing until it is bound.
     socket = new NativeSocket(AF_PACKET);
-    try (Arena arena = Arena.ofConfined()) {
+    try {
       socket.setOption(SOL_PACKET, PACKET_VERSION, TPACKET_V3);
       socket.setOption(SOL_PACKET, PACKET_VNET_HDR, 1);
       filter(overBytes, mostBytes).attachTo(socket);
@@ -102,11 +99,7 @@ final class PacketRing implements AutoCloseable {
           0,
           0);
       ring = socket.map((long) blocks * BLOCK_BYTES);
-
-      MemorySegment membership = arena.allocateFrom(JAVA_INT, ifIndex, 0, 0, 0);
-      membership.set(JAVA_SHORT, 4, PACKET_MR_PROMISC);
-      socket.setOption(SOL_PACKET, PACKET_ADD_MEMBERSHIP, membership);
-
+      makePromiscuous(socket, ifIndex);
       bind(socket, ifIndex);
     } catch (IOException e) {
       socket.close();
@@ -127,6 +120,15 @@ final class PacketRing implements AutoCloseable {
     filter.label("take");
     filter.add(SocketFilter.RETURN, Frame.SNAPSHOT_BYTES);
     return filter;
+  }
+
+  /** Has the card take frames for any address, for as long as this packet socket is open. */
+  static void makePromiscuous(NativeSocket socket, int ifIndex) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment membership = arena.allocateFrom(JAVA_INT, ifIndex, 0, 0, 0);
+      membership.set(JAVA_SHORT, 4, PACKET_MR_PROMISC);
+      socket.setOption(SOL_PACKET, PACKET_ADD_MEMBERSHIP, membership);
+    }
   }
 
   /** Has a packet socket take the frames of every protocol from this card. */
@@ -158,30 +160,31 @@ final class PacketRing implements AutoCloseable {
     return socket.address(2)[1];
   }
 
-  /** Whether the kernel has handed over a frame that is not yet taken. */
+  @Override
   boolean hasFrame() {
     while (framesLeft > 0 || openBlock()) {
       // A frame whose offload the kernel cannot describe leaves a blank slot, and counts as a drop.
       if (u16(at + LINK_OFFSET) != 0) {
         return true;
       }
-      advance();
+      skip();
     }
     return false;
   }
 
-  /** After {@link #hasFrame} gave false: whether the kernel holds no frame either. */
+  @Override
   boolean isEmpty() {
     return (int) SHARED_INT.getAcquire(ring, block + BLOCK_FRAMES) == 0 && !isHandedOver();
   }
 
-  /** The time of the next frame, which must be there. */
+  @Override
   long timeMs() {
     return Integer.toUnsignedLong(ring.get(JAVA_INT, at + SECONDS)) * 1000
         + ring.get(JAVA_INT, at + NANOSECONDS) / 1_000_000;
   }
 
-  /** Takes the next frame. One from a tunnel or another kind of link gets an Ethernet header. */
+  /** A frame from a tunnel or another kind of link gets an Ethernet header. */
+  @Override
   void take(Frame frame) {
     long data = at + u16(at + LINK_OFFSET);
     int hardware = u16(at + HARDWARE_TYPE);
@@ -199,7 +202,6 @@ final class PacketRing implements AutoCloseable {
     MemorySegment.copy(ring, JAVA_BYTE, data + removed, frame.bytes, added, copied);
     frame.capturedBytes = added + copied;
     frame.wireBytes = ring.get(JAVA_INT, at + WIRE_BYTES) - removed + added;
-    frame.timeMs = timeMs();
     frame.wasTagged = (ring.get(JAVA_INT, at + STATUS) & TP_STATUS_VLAN_VALID) != 0;
 
     int gsoType = ring.get(JAVA_BYTE, data + GSO_TYPE) & 0xff;
@@ -216,7 +218,7 @@ final class PacketRing implements AutoCloseable {
       frame.segmentBytes = u16(data + GSO_SIZE);
       frame.onlyFirstHasCwr = (gsoType & GSO_ECN) != 0;
     }
-    advance();
+    skip();
   }
 
   private int u16(long offset) {
@@ -239,7 +241,8 @@ final class PacketRing implements AutoCloseable {
     return false;
   }
 
-  private void advance() {
+  @Override
+  void skip() {
     at += ring.get(JAVA_INT, at + NEXT_FRAME);
     if (--framesLeft == 0) {
       returnBlock();

@@ -14,9 +14,9 @@ public final class FrameParser {
   /** In place of a frame's end on the wire, if its original length is not known. */
   static final long UNKNOWN_END = -1;
 
-  static final int IPV4 = 0x0800;
-  static final int IPV6 = 0x86dd;
-  static final int MPLS = 0x8847;
+  public static final int IPV4 = 0x0800;
+  public static final int IPV6 = 0x86dd;
+  public static final int MPLS = 0x8847;
   private static final int MPLS_MULTICAST = 0x8848;
 
   public enum Outcome {
@@ -134,7 +134,7 @@ public final class FrameParser {
     };
   }
 
-  static boolean isVlan(int type) {
+  public static boolean isVlan(int type) {
     return type == 0x8100 || type == 0x88a8 || type == 0x9100 || type == 0x9200 || type == 0x9300;
   }
 

@@ -11,7 +11,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 
 /** Makes a record of an IP packet, of which only the beginning may have been captured. */
-final class IpParser {
+public final class IpParser {
   private static final int HOP_BY_HOP = 0;
   private static final int ROUTING = 43;
   private static final int FRAGMENT = 44;
@@ -139,7 +139,7 @@ final class IpParser {
     return statedLength == 0 ? captureEnd : Math.min(captureEnd, at + statedLength);
   }
 
-  private static boolean isExtension(int proto) {
+  public static boolean isExtension(int proto) {
     return proto == HOP_BY_HOP
         || proto == ROUTING
         || proto == FRAGMENT

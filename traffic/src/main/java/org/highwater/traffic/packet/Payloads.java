@@ -15,11 +15,11 @@ import org.highwater.traffic.packet.FrameParser.Outcome;
  * evidence in the frame: IPv4's checksum, and whether the stated length fills the frame. Neither is
  * required by itself, since generators leave checksums out and mirror ports truncate frames.
  */
-final class Payloads {
+public final class Payloads {
   static final int AMBIGUOUS = -1;
 
   /** Chosen by judgement: the padding of the shortest packet, a checksum and a tap's timestamp. */
-  private static final int LONGEST_TRAILER = 64;
+  public static final int LONGEST_TRAILER = 64;
 
   private static final int PPPOE_DISCOVERY = 0x8863;
   private static final int PPPOE_SESSION = 0x8864;
@@ -99,6 +99,14 @@ final class Payloads {
   private static boolean isRoutableV6(byte[] bytes, int at) {
     int first = u16(bytes, at);
     return first >>> 13 == 1 || first >= 0xfc00 || first == 0x5f00 || u32(bytes, at) == 0x64ff9b;
+  }
+
+  /** Whether {@link #isEthernet} can hold for a payload that has this in the place of a type. */
+  public static boolean mayShowEthernet(int type) {
+    return switch (type) {
+      case IPV4, IPV6, ARP, PPPOE_DISCOVERY, PPPOE_SESSION, FrameParser.MPLS -> true;
+      default -> isVlan(type);
+    };
   }
 
   /** Whether an Ethernet header is there, and a packet behind it that bears its type out. */

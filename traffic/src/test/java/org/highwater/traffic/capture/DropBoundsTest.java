@@ -127,6 +127,46 @@ class DropBoundsTest {
         0);
   }
 
+  private static Counts withOwnProgram(int received, int ringDrops) {
+    return new Counts(
+        new CardState(
+            2,
+            true,
+            0,
+            1_500,
+            Set.of(),
+            true,
+            false,
+            received,
+            0,
+            0,
+            0,
+            CardState.NO_UNCOUNTED_XDP),
+        1,
+        0,
+        ringDrops,
+        0,
+        true);
+  }
+
+  @Test
+  void aFrameThatTheCapturesOwnProgramDropsIsOnePacketEvenWithGro() {
+    bounds.sawPastXdp(1_000, 93);
+
+    assertThat(bounds.inRings(withOwnProgram(0, 0), withOwnProgram(100, 7)))
+        .isEqualTo(InputLoss.dropped(7, 7 * 1_522));
+    assertThat(bounds.beforeRings(withOwnProgram(0, 0), withOwnProgram(100, 7), 0))
+        .isEqualTo(InputLoss.NONE);
+  }
+
+  @Test
+  void aFrameThatWasKeptFromTheCapturesOwnProgramMayHaveBeenMerged() {
+    bounds.sawPastXdp(1_000, 99);
+
+    assertThat(bounds.beforeRings(withOwnProgram(0, 0), withOwnProgram(100, 0), 0))
+        .isEqualTo(DropBounds.merged(1, 65_536 + Frame.SNAPSHOT_BYTES));
+  }
+
   /** A limit of docs/reference/input-limits.md. */
   @Test
   void whatXdpDropsBeforeTheCardCountsItLooksLikeLessTraffic() {

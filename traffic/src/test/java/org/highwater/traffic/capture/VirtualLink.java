@@ -31,6 +31,12 @@ final class VirtualLink {
   private VirtualLink() {}
 
   static void enter() throws Throwable {
+    unshare();
+    addPair("far", "near");
+  }
+
+  /** Gives the calling thread a new namespace without the pair. */
+  static void unshare() throws Throwable {
     Linker linker = Linker.nativeLinker();
     MemorySegment unshare = linker.defaultLookup().findOrThrow("unshare");
     Object result =
@@ -39,7 +45,6 @@ final class VirtualLink {
             .invoke(CLONE_NEWNET);
     assertThat(result).as("unshare, which needs root").isEqualTo(0);
     run("echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6");
-    addPair("far", "near");
   }
 
   static void addPair(String one, String other) throws IOException, InterruptedException {
