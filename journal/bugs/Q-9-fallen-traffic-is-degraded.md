@@ -54,3 +54,7 @@ The price is that the second epoch of a tripled storm on `kestrel` sends about 1
 
 A switch that opened an epoch late counted on a fifth of the last epoch's traffic, or of an earlier one's, whatever its own rate. It now presumes only what promise 5 allows (`PresumptionTest`).
 The limit of too few samples is now a passing test of two histories, `aShareOfTooFewSamplesIsTrueOfBothHistoriesThatGiveThem`. A lost fleet under a full plan remains.
+
+## Traffic that admission overestimated
+
+A share of a small customer's samples is `degraded` in the same way if its traffic was never as high as admission estimated. Over 5 minutes that is one or two of the mix's 300 ([the measurements](../shares-over-windows.md#checked)).

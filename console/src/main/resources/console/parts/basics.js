@@ -17,6 +17,13 @@ export const LowEnvelope = ({ envelope }) => envelope?.below_threshold && html`
   <//>
 `;
 
+/** Says so if a share has enough samples only with its full window. `until` is the time of that, if known. */
+export const FillingWindow = ({ envelope, until }) => (until || envelope?.needs_full_window) && html`
+  <${Notice} tone="warn" title="It needs its full window">
+    The routers' samples are too few for this share until its window is full${until && `, at ${until}`}. Earlier answers are true to their bounds, but may be degraded.
+  <//>
+`;
+
 /** The coordinator's warnings about a query. */
 export const QueryWarnings = ({ warnings }) => warnings?.map((warning) => html`<${Notice} tone="warn" title="Check its filter">${warning}<//>`);
 

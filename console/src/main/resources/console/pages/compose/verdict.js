@@ -1,6 +1,6 @@
 // What the coordinator says of a query: what it means, whether it fits, and what would.
 import { exactPercent, scaled, unitsOf, whole } from '../../format.js';
-import { LowEnvelope, Notice, QueryWarnings } from '../../parts/basics.js';
+import { FillingWindow, LowEnvelope, Notice, QueryWarnings } from '../../parts/basics.js';
 import { Cost, budgetName, largestPart } from '../../parts/budgets.js';
 import { QueryText } from '../../parts/query-text.js';
 import { differ, mayRestartWindow } from '../../query-changes.js';
@@ -73,6 +73,7 @@ export function Verdict({ explained, edited, capacity, ...forOffers }) {
         It keeps its accuracy up to ${load(envelope.total)} of matching traffic, and ${load(envelope.busiest_switch)} at one switch.
       <//>
       <${LowEnvelope} envelope=${envelope} />
+      <${FillingWindow} envelope=${envelope} />
     `}
     ${verdict === 'over_quota' && html`<${Notice} tone="warn" title="Over your quota">${inWordsOfText(detail)}<//>`}
     ${verdict === 'does_not_fit' && html`<${Notice} tone="bad" title="Does not fit"><b>${budgetName(budget)}:</b> ${inWordsOfText(detail)}<//>`}

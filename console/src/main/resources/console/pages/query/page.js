@@ -4,7 +4,7 @@ import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
 import { ageSeconds, digest, dueEpoch, noteQuery, trailingOf } from '../../link/live.js';
-import { Badge, Card, Choice, Empty, Failure, Field, FormButton, LowEnvelope, Notice, QueryWarnings, mayChange } from '../../parts/basics.js';
+import { Badge, Card, Choice, Empty, Failure, Field, FillingWindow, FormButton, LowEnvelope, Notice, QueryWarnings, mayChange } from '../../parts/basics.js';
 import { AnswerBadges, Legend } from '../../parts/condition.js';
 import { EndingRules } from '../../parts/ending-rules.js';
 import { QueryText } from '../../parts/query-text.js';
@@ -184,6 +184,7 @@ export function QueryPage({ id, me, status, queries, recent, catchingUp, params 
   return html`
     <${Heading} saved=${saved} me=${me} />
     ${saved.state === 'standing' && html`<${LowEnvelope} envelope=${saved.envelope} />`}
+    ${saved.state === 'standing' && saved.ok_from_epoch > dueEpoch() && html`<${FillingWindow} envelope=${saved.envelope} until=${epochTime(saved.ok_from_epoch)} />`}
     ${saved.state === 'standing' && JSON.stringify(saved.query.filter ?? {}).includes('@') && html`<${LabelWarnings} key=${saved.version} id=${id} />`}
     <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} sites=${status.sites} catchingUp=${catchingUp} params=${params} />
     ${saved.query.keep_days && html`<${Series} key=${id} saved=${saved} recent=${recent.get(id) ?? NOTHING} oldestAnswer=${status.oldest_epoch} me=${me} queries=${queries} />`}

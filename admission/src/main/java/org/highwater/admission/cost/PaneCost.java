@@ -3,6 +3,7 @@ package org.highwater.admission.cost;
 import org.highwater.admission.traffic.DistinctKeyCurve;
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.KeyFields;
+import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.PaneFloor;
 import org.highwater.core.budget.WindowMemory;
@@ -86,8 +87,16 @@ public final class PaneCost {
     if (query.measure().isDistinct()) {
       return Math.min(most(envelope.total()), ofCoupons(curve, traffic * sampled));
     }
-    double keys = matching.keysWith(leastKept(matching, growth), growth);
+    double keys = keysOfSum(matching, growth);
     return Math.min(most(envelope.total()), memory(keys, 0));
+  }
+
+  /** With less traffic a share's floor is lower, and a router's single samples may then pass it. */
+  private double keysOfSum(FilteredTraffic matching, double growth) {
+    double less = Math.min(growth, SampledInputs.SHARE_TRAFFIC);
+    return Math.max(
+        matching.keysAboveFloor(leastKept(matching, growth), growth),
+        matching.keysAboveFloor(leastKept(matching, less), less));
   }
 
   private double leastKept(FilteredTraffic matching, double growth) {

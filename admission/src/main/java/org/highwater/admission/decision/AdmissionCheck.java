@@ -3,6 +3,8 @@ package org.highwater.admission.decision;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -52,6 +54,9 @@ final class AdmissionCheck {
 
   /** A threshold that samples support has some hundreds of them, so this leaves less than one. */
   private static final double EXACT_EPSILON_PART = 0.001;
+
+  /** As a part of any budget. It is an even part of that for each of 500 queries. */
+  private static final double WORTH_OF_FIRST_EPOCHS = 0.002;
 
   /** The most of any budget that exact labels may take. It is room for some thousands. */
   private static final double EXACT_LABELS_PART = 0.15;
@@ -163,8 +168,12 @@ final class AdmissionCheck {
         given != null
             ? given.envelope()
             : withExactLabels(
-                inputs.leaveRoom(
-                    query, matching, CpuCost.chooseSampling(query, estimatedEnvelope(), matching)),
+                bestOf(
+                    inputs.divisions(
+                        query,
+                        matching,
+                        CpuCost.chooseSampling(query, estimatedEnvelope(), matching)),
+                    places),
                 places);
     double growth = matching.growthWithin(envelope);
     alone = model.of(query, envelope, matching, growth, snapshot.growth, enrolled, places);
@@ -175,6 +184,31 @@ final class AdmissionCheck {
     forEveryRecord = like != null ? like.forEveryRecord : standing.addedForEveryRecord(query);
     added.add(forEveryRecord, 1);
     free = new FreeCapacity(standing, limits, query.measure().isDistinct(), added);
+  }
+
+  /** The cheapest, but one that is ok from its first epoch on may cost a little more. */
+  private Envelope bestOf(List<Envelope> divisions, int[] places) {
+    return divisions.size() == 1
+        ? divisions.getFirst()
+        : Collections.min(
+            divisions,
+            Comparator.comparingDouble(
+                each ->
+                    costAlone(each, places).shareOf(limits::of)
+                        + (each.needsFullWindow() ? WORTH_OF_FIRST_EPOCHS : 0)));
+  }
+
+  private Cost costAlone(Envelope within, int[] places) {
+    return model
+        .of(
+            query,
+            within,
+            matching,
+            matching.growthWithin(within),
+            standing.snapshot.growth,
+            standing.plan.switches(),
+            places)
+        .highest();
   }
 
   /**
@@ -189,17 +223,7 @@ final class AdmissionCheck {
       return usual;
     }
     Envelope exact = usual.withEpsilonPart(EXACT_EPSILON_PART);
-    Cost cost =
-        model
-            .of(
-                query,
-                exact,
-                matching,
-                matching.growthWithin(exact),
-                standing.snapshot.growth,
-                standing.plan.switches(),
-                places)
-            .highest();
+    Cost cost = costAlone(exact, places);
     return cost.shareOf(limits::of) <= EXACT_LABELS_PART
             && cost.plus(standing.held.all().highest()).shareOf(limits::of) <= 0.5
         ? exact

@@ -28,6 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FilteredTraffic {
   /**
+   * At least this part of the keys is taken to repeat, and more if the rows are too few to show a
+   * key twice. All four were fitted in journal/shares-over-windows.md.
+   */
+  private static final double LEAST_REPEATING_PART = 0.16;
+
+  private static final double DOUBTFUL_PART = 0.25;
+  private static final int FEW_ROWS = 100;
+  private static final double REPEATS_MARGIN = 1.2;
+
+  /**
    * A pair can have many flows, but a filter can pick those that have one. Dividing by no more than
    * this keeps the envelope above the traffic even then, at the default headroom.
    */
@@ -161,6 +171,11 @@ public final class FilteredTraffic {
   /** The size of one more record that it may well have matched. */
   private final double unseenRecord;
 
+  private final boolean isInBytes;
+
+  /** No number until a window has needed it. */
+  private volatile double heaviestSample = Double.NaN;
+
   FilteredTraffic(
       TrafficSnapshot snapshot, Measurement measurement, Map<String, PrefixList> lists) {
     this.snapshot = snapshot;
@@ -200,6 +215,7 @@ public final class FilteredTraffic {
     double[] sizes =
         measurement.measure().kind() == Measure.Kind.BYTES ? sample.bytes : sample.packets;
     boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+    isInBytes = inBytes;
     IntPredicate includesSwitch = at -> snapshot.includesSwitch(filter, at);
     EpochSample.Amount atLeast = EpochSample.Amount.NONE;
     double unseen = 0;
@@ -326,6 +342,22 @@ public final class FilteredTraffic {
     return found;
   }
 
+  /**
+   * As {@link #keysWith}, for the keys that one epoch's records show to be above a floor. A packet
+   * that a router picked has a bounded weight, so above that only keys which repeat can pass.
+   */
+  public double keysAboveFloor(double floor, double growth) {
+    double most = total * growth / floor;
+    double leastPart = LEAST_REPEATING_PART + DOUBTFUL_PART * FEW_ROWS / (FEW_ROWS + rows);
+    if (Double.isNaN(heaviestSample)) {
+      heaviestSample = snapshot.sampledInputs.heaviestSample(this, isInBytes);
+    }
+    return floor > heaviestSample
+        ? Math.max(
+            REPEATS_MARGIN * networkKeys.keysAbove(1 / most), leastPart * networkKeys.keysIn(most))
+        : keysWith(floor, growth);
+  }
+
   private double partOfRecords(double[] sums, int atSwitch) {
     int place = snapshot.groups.placeOf[atSwitch];
     return sums[place] / Math.max(1, snapshot.switchRecords.sums[place]);
@@ -411,6 +443,11 @@ public final class FilteredTraffic {
     return query.measure().isDistinct() || isShareOfOtherTraffic(query) || total <= 0
         ? 0
         : Math.min(networkKeyDomain, envelope.mostKeys(query));
+  }
+
+  /** The relative standard error of {@link #total}. */
+  double error() {
+    return estimated.error();
   }
 
   /**

@@ -38,6 +38,12 @@ public final class SampledInputs {
   /** The parts of a query's epsilon that switches can be left, from the cheapest down. */
   private static final double[] PARTS = {0.9, 0.7, 0.5, 0.35, 0.25, 0.15, 0.1, 0.05};
 
+  /**
+   * A switch with a few samples of a query reports them all however much error it may add, so that
+   * error buys more as a higher floor. journal/shares-over-windows.md has the measurements.
+   */
+  private static final double HIGH_FLOOR_PART = 0.8;
+
   /** With no traffic to go by, routers and switches each get half. */
   private static final double PART_WHILE_IDLE = 0.5;
 
@@ -45,7 +51,10 @@ public final class SampledInputs {
   private static final double PLANNED_PART = 0.95;
 
   /** A share loses accuracy as traffic falls. It is planned for this part of the recent traffic. */
-  private static final double SHARE_TRAFFIC = 0.75;
+  public static final double SHARE_TRAFFIC = 0.75;
+
+  /** A window's samples must be enough if its traffic is so many standard errors lower. */
+  private static final double TRAFFIC_ERRORS = 2;
 
   /** Room is left for this many times the recent losses, and for two lost datagrams besides. */
   private static final double LOSS_HEADROOM = 1.5;
@@ -111,6 +120,26 @@ public final class SampledInputs {
     return both;
   }
 
+  /**
+   * The most that one record adds to a sum, if each of the traffic's sampled records is one packet
+   * that a router picked, and otherwise infinity. Jumbo frames are taken to be rare.
+   */
+  double heaviestSample(FilteredTraffic matching, boolean inBytes) {
+    TrafficSample sample = matching.sample;
+    int coarsest = 0;
+    for (int at = 0; at < matching.rows; at++) {
+      int row = matching.matchingRows == null ? at : matching.matchingRows[at];
+      InputSampling input = byDevice.get(matching.snapshot.deviceInSamples(sample.switchOf[row]));
+      if (input == null || sample.packets[row] > input.rate()) {
+        return Double.POSITIVE_INFINITY;
+      }
+      coarsest = Math.max(coarsest, input.rate());
+    }
+    return coarsest == 0
+        ? Double.POSITIVE_INFINITY
+        : (double) coarsest * (inBytes ? InputSampling.STANDARD_PACKET_BYTES : 1);
+  }
+
   /** Those whose traffic can pass the filter. */
   public DeviceSet within(Filter filter) {
     BitSet ids = new BitSet();
@@ -132,20 +161,47 @@ public final class SampledInputs {
     return byRate.values().stream().map(DeviceSet::copyOf).toList();
   }
 
-  /** The same envelope, with as much of the query's epsilon left to the switches as can be. */
-  public Envelope leaveRoom(Query query, FilteredTraffic matching, Envelope envelope) {
+  /**
+   * The ways to divide the query's epsilon, as envelopes. Each leaves as much to counting as
+   * samples allow. Only a window has several: its floors may take more of that, and a share may be
+   * promised from its first epoch on, or for its full window alone. If samples cannot serve the
+   * query, there is one, which shows by how much.
+   */
+  public List<Envelope> divisions(Query query, FilteredTraffic matching, Envelope envelope) {
     if (query.measure().isDistinct() || !affects(query)) {
-      return envelope;
+      return List.of(envelope);
     }
     if (isShareOfNothing(query, matching)) {
-      return envelope.withEpsilonPart(PART_WHILE_IDLE);
+      return List.of(
+          envelope.withEpsilonPart(PART_WHILE_IDLE).withFullWindowNeeded(query.hasWindow()));
     }
     if (entersElsewhere(query, matching) && best(query, matching, envelope) > query.epsilon()) {
-      return envelope;
+      return List.of(envelope);
     }
+    // A share's threshold grows as its window fills, so its first answer has the fewest samples.
+    boolean grows = query.hasWindow() && query.threshold() instanceof Threshold.Share;
+    List<Envelope> ways = new ArrayList<>(List.of(envelope.withFullWindowNeeded(grows)));
+    if (grows) {
+      ways.add(envelope);
+    }
+    if (query.hasWindow()) {
+      List.copyOf(ways).forEach(way -> ways.add(way.withFloorPart(HIGH_FLOOR_PART)));
+    }
+    List<Envelope> served = new ArrayList<>();
+    for (Envelope way : ways) {
+      int epochs = grows && !way.needsFullWindow() ? 1 : query.windowEpochs();
+      if (best(query, matching, way, epochs) <= query.epsilon()) {
+        served.add(withMostForCounting(query, matching, way, epochs));
+      }
+    }
+    return served.isEmpty() ? List.of(finest(ways.getFirst())) : served;
+  }
+
+  private Envelope withMostForCounting(
+      Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
     int at = 0;
     while (at < PARTS.length - 1
-        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]))
+        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]), epochs, SHARE_TRAFFIC)
             > PLANNED_PART * query.epsilon()) {
       at++;
     }
@@ -209,7 +265,20 @@ public final class SampledInputs {
   }
 
   private double best(Query query, FilteredTraffic matching, Envelope envelope) {
-    return predicted(query, matching, envelope.withEpsilonPart(PARTS[PARTS.length - 1]));
+    return best(query, matching, envelope, query.windowEpochs());
+  }
+
+  /** A window serves filters that match only a few of the statistics' rows, which say little. */
+  private double best(Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
+    double shareTraffic =
+        query.hasWindow() && query.threshold() instanceof Threshold.ShareOfMatched
+            ? Math.min(SHARE_TRAFFIC, Math.exp(-TRAFFIC_ERRORS * matching.error()))
+            : SHARE_TRAFFIC;
+    return predicted(query, matching, finest(envelope), epochs, shareTraffic);
+  }
+
+  private static Envelope finest(Envelope envelope) {
+    return envelope.withEpsilonPart(PARTS[PARTS.length - 1]);
   }
 
   /**
@@ -265,18 +334,19 @@ public final class SampledInputs {
         coarsest.getValue().rate());
   }
 
-  /** The epsilon of an answer in which the switches have spent all that they are allowed. */
-  private double predicted(Query query, FilteredTraffic matching, Envelope envelope) {
+  /** The epsilon of an answer over so many epochs, if switches spend all that they are allowed. */
+  private double predicted(
+      Query query, FilteredTraffic matching, Envelope envelope, int epochs, double shareTraffic) {
     double growth =
         switch (query.threshold()) {
           case Threshold.Absolute _ -> matching.snapshot.growth;
-          case Threshold.Share _ -> SHARE_TRAFFIC;
+          case Threshold.Share _ -> shareTraffic;
         };
     SampledVolume matched =
-        volume(query, query.filter(), matching.snapshot, matching.massSums, growth);
-    SampledVolume whole = volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth);
+        volume(query, query.filter(), matching.snapshot, matching.massSums, growth, epochs);
+    SampledVolume whole =
+        volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth, epochs);
     ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
-    int epochs = epochsOfWidestBound(query);
     double threshold =
         allocator.thresholdAtLeast(matched.estimate() / epochs, whole.estimate() / epochs);
     SumNoise noise =
@@ -287,20 +357,13 @@ public final class SampledInputs {
     return bound.epsilonAt(bound.cutoff());
   }
 
-  /** A share's threshold grows as its window fills, so its first answer has the fewest samples. */
-  private static int epochsOfWidestBound(Query query) {
-    return switch (query.threshold()) {
-      case Threshold.Absolute _ -> query.windowEpochs();
-      case Threshold.Share _ -> 1;
-    };
-  }
-
   private SampledVolume volume(
       Query query,
       Filter filter,
       TrafficSnapshot snapshot,
       double @Nullable [] mass,
-      double growth) {
+      double growth,
+      int epochs) {
     InputSampling all = InputSampling.NONE;
     int[] rates = new int[Stratum.LIMIT];
     for (Map.Entry<Integer, InputSampling> each : byDevice.entrySet()) {
@@ -314,7 +377,7 @@ public final class SampledInputs {
     for (int at = 0; at < requireNonNull(mass).length; at++) {
       int device = snapshot.device(at);
       int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
-      masses[Stratum.numberOf(rate)] += epochsOfWidestBound(query) * growth * mass[at];
+      masses[Stratum.numberOf(rate)] += epochs * growth * mass[at];
     }
     List<Stratum> strata = new ArrayList<>();
     for (int number = 1; number < Stratum.LIMIT; number++) {
@@ -326,8 +389,7 @@ public final class SampledInputs {
     InputSampling ofEpoch = all.plus(new InputSampling(1, 0, moreJumboBytes, 0));
     InputSampling spare = new InputSampling(1, 0, 0, (long) SPARE_SAMPLES * all.rate());
     InputSampling inWindow =
-        Collections.nCopies(epochsOfWidestBound(query), ofEpoch).stream()
-            .reduce(spare, InputSampling::plus);
+        Collections.nCopies(epochs, ofEpoch).stream().reduce(spare, InputSampling::plus);
     return new SampledVolume(
         query.measure().kind() == Measure.Kind.BYTES, masses[0], strata, inWindow);
   }

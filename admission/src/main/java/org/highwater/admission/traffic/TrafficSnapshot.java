@@ -275,6 +275,12 @@ public final class TrafficSnapshot {
     return at < 0 || newest[at] == null ? -1 : newest[at].device();
   }
 
+  /** The id of the switch with this index in the samples; -1 if its traffic is only expected. */
+  int deviceInSamples(int index) {
+    TrafficStats stats = peaks.get(index).newest();
+    return stats == null ? -1 : stats.device();
+  }
+
   /** Whether the switch with this index in the samples is one of these. */
   boolean isAmong(DeviceSet devices, int index) {
     TrafficStats stats = peaks.get(index).newest();

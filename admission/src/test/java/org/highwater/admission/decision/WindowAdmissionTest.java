@@ -58,15 +58,16 @@ class WindowAdmissionTest {
   }
 
   @Test
-  void aShareOfSamplesMustBeAccurateFromItsWindowsFirstEpoch() {
+  void aShareOfSamplesIsPromisedFromItsFirstEpochOnlyIfThatHasEnough() {
     network.carry(device -> network.stats(device, 1_000_000, 0, 1_024));
     String fields =
         "'key':['dst_ip/24'],'measure':'packets','epsilon':0.3,'window_seconds':300,'threshold':";
 
-    assertThat(((Verdict.Refused) network.assess(query(fields + "{'share':0.02}"))).budget())
-        .isEqualTo(Budget.ACCURACY);
-    assertThat(network.assess(query(fields + "{'share':0.6}")))
-        .isInstanceOf(Verdict.Admitted.class);
+    Verdict.Admitted low = (Verdict.Admitted) network.assess(query(fields + "{'share':0.02}"));
+    Verdict.Admitted high = (Verdict.Admitted) network.assess(query(fields + "{'share':0.6}"));
+
+    assertThat(low.envelope().needsFullWindow()).isTrue();
+    assertThat(high.envelope().needsFullWindow()).isFalse();
   }
 
   @Test

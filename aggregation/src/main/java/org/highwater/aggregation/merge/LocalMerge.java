@@ -45,6 +45,8 @@ public final class LocalMerge implements AutoCloseable {
   private final List<Decoder> decoders = new ArrayList<>();
   private final List<MergeDispatcher> participants = new ArrayList<>();
   private final LocalLog log;
+  private final Executor workers;
+  private final int threads;
   private final List<Windows> windows = new ArrayList<>();
   private final Map<MergeMessage.StepCase, Long> sentBytes =
       new EnumMap<>(MergeMessage.StepCase.class);
@@ -79,7 +81,7 @@ public final class LocalMerge implements AutoCloseable {
     this(epoch, catalog, participantCount, seed, pool, workers, threads, null);
   }
 
-  /** The merge of the next epoch, on the calling thread. Its windows carry on from this one's. */
+  /** The merge of the next epoch, on the same threads. Its windows carry on from this one's. */
   public LocalMerge next(Catalog then) {
     return new LocalMerge(
         epoch + 1,
@@ -87,8 +89,8 @@ public final class LocalMerge implements AutoCloseable {
         participants.size(),
         random.nextLong(),
         new ChunkPool(Long.MAX_VALUE),
-        Runnable::run,
-        1,
+        workers,
+        threads,
         this);
   }
 
@@ -105,6 +107,8 @@ public final class LocalMerge implements AutoCloseable {
     log.open(epoch, catalog);
     this.epoch = epoch;
     this.catalog = catalog;
+    this.workers = workers;
+    this.threads = threads;
     random = new SplittableRandom(seed);
     Clock clock = Clock.of(() -> Epochs.closeMs(epoch) + sinceCloseMs);
     for (int i = 0; i < participantCount; i++) {

@@ -25,6 +25,14 @@ final class Verdicts {
       output.note(
           "That is below its threshold, so an answer that lists a key is ok only while there is spare capacity.");
     }
+    if (json.has("ok_from_epoch")) {
+      output.note(
+          "It has enough of the routers' samples once its window is full. Answers before that of %s may be degraded."
+              .formatted(Figures.epoch(json.path("ok_from_epoch").asLong())));
+    } else if (envelope.path("needs_full_window").asBoolean()) {
+      output.note(
+          "It has enough of the routers' samples once its window is full. Earlier answers may be degraded.");
+    }
     JsonNode traffic = json.path("traffic");
     if (traffic.isObject()) {
       output.say(

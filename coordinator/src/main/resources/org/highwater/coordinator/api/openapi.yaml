@@ -1607,6 +1607,7 @@ components:
         busiest_switch: {type: number}
         unit: {enum: [bytes, packets, pairs]}
         below_threshold: {type: boolean, description: "If true, the total is below the query's absolute threshold, so an answer that lists a key is ok only while there is spare capacity."}
+        needs_full_window: {type: boolean, description: "If true, this share has enough of routers' samples only once its window is full, at ok_from_epoch."}
         covers_sampled_input: {type: boolean, description: "If false, matching traffic at a switch with sampled input is outside the envelope."}
         from_epoch: {type: integer, description: "The first epoch for which it holds. Not in the 201, which states the first envelope."}
     Cost:
@@ -1627,6 +1628,9 @@ components:
       type: array
       description: "Up to three sentences, each about a label in the filter that its list lacks. A listing of queries leaves them out."
       items: {type: string}
+    OkFromEpoch:
+      type: integer
+      description: Only for a share that needs its full window. This version's answers before that epoch may be degraded.
     SavedEdit:
       type: object
       required: [id, version, from_epoch, name, query, text, envelope, cost]
@@ -1634,6 +1638,7 @@ components:
         id: {type: string}
         version: {type: integer}
         from_epoch: {type: integer, description: "Its first epoch. Of several versions with the same one, the newest is answered."}
+        ok_from_epoch: {$ref: "#/components/schemas/OkFromEpoch"}
         name: {type: string}
         query: {$ref: "#/components/schemas/Query"}
         threshold: {$ref: "#/components/schemas/Threshold"}
@@ -1650,6 +1655,7 @@ components:
       properties:
         version: {type: integer, description: "1, and one more with each edit."}
         from_epoch: {type: integer, description: This version's first epoch.}
+        ok_from_epoch: {$ref: "#/components/schemas/OkFromEpoch"}
         versions:
           type: array
           description: "Only when one query is asked for: up to 25 of the newest versions that are kept, oldest first."

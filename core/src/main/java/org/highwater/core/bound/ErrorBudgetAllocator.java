@@ -104,7 +104,7 @@ public class ErrorBudgetAllocator {
     epsilon =
         Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON)
             * envelope.epsilonPart()
-            * (query.hasPanes() ? 1 - PaneFloor.SUM_PART : 1);
+            * (query.hasPanes() ? 1 - envelope.floorPart() : 1);
     this.envelope = envelope;
     double keysAtThreshold =
         switch (threshold) {

@@ -83,7 +83,7 @@ public enum PairSampling {
    * threshold by label may fall at any time, and the sampling cannot change, so it is exact.
    */
   public static PairSampling losslessFor(Query query) {
-    double epsilon = query.epsilon() * (query.hasWindow() ? 1 - PaneFloor.SUM_PART : 1);
+    double epsilon = query.epsilon() * (query.hasWindow() ? 1 - PaneFloor.DISTINCT_PART : 1);
     double allowed = epsilon * query.threshold().value();
     return of(
         query.threshold().byLabel() != null

@@ -10,8 +10,8 @@ import org.highwater.core.query.Query;
  * journal/sliding-windows.md has the measurements.
  */
 public final class PaneFloor {
-  /** Of the error that counting may add to a sum, the part for the floors. */
-  static final double SUM_PART = 0.2;
+  /** Of a distinct count's error, the part for the floors. A sum's is in its envelope. */
+  static final double DISTINCT_PART = 0.2;
 
   /**
    * A step of a series keeps every key whose amount exceeds the floors of the panes that hold it by
@@ -32,7 +32,7 @@ public final class PaneFloor {
    */
   public static long ofSum(Query query, Envelope envelope, double thresholdOfEpoch) {
     double epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON) * envelope.epsilonPart();
-    double floor = ErrorBudgetAllocator.slackFor(SUM_PART * epsilon * thresholdOfEpoch);
+    double floor = ErrorBudgetAllocator.slackFor(envelope.floorPart() * epsilon * thresholdOfEpoch);
     return query.hasPanes() ? (long) Math.min(ListingCutoff.EXACT_BELOW, floor) : 0;
   }
 
@@ -49,7 +49,7 @@ public final class PaneFloor {
   /** In coupons. */
   public static long ofDistinctCount(Query query) {
     double items =
-        ErrorBudgetAllocator.slackFor(SUM_PART * query.epsilon() * query.threshold().value());
+        ErrorBudgetAllocator.slackFor(DISTINCT_PART * query.epsilon() * query.threshold().value());
     return query.hasWindow() ? (long) Math.min(MAX_COUPONS, items) / query.windowEpochs() : 0;
   }
 }

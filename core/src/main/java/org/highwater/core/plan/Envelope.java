@@ -17,6 +17,10 @@ import org.highwater.core.query.Threshold;
  * @param reserved what that traffic was expected to cost a switch
  * @param earlyForAlerts whether that includes early notices, which admission has turned on for an
  *     alert rule
+ * @param needsFullWindow whether a share has enough of routers' samples only once its window is
+ *     full, so that earlier answers may be degraded
+ * @param floorPart of what counting may spend of a sum's epsilon, the fraction for the floors of
+ *     its panes, if it has any
  */
 public record Envelope(
     double total,
@@ -25,7 +29,11 @@ public record Envelope(
     double epsilonPart,
     boolean samplesCoarsely,
     Reservation reserved,
-    boolean earlyForAlerts) {
+    boolean earlyForAlerts,
+    boolean needsFullWindow,
+    double floorPart) {
+  public static final double USUAL_FLOOR_PART = 0.2;
+
   /** Holds no traffic. */
   public static final Envelope NOTHING = new Envelope(0, 0);
 
@@ -38,7 +46,9 @@ public record Envelope(
         1,
         false,
         Reservation.UNKNOWN,
-        false);
+        false,
+        false,
+        USUAL_FLOOR_PART);
   }
 
   /** 0 leaves it as it is, as in a message that does not have the field. */
@@ -50,7 +60,9 @@ public record Envelope(
         epsilonPart,
         samplesCoarsely,
         reserved,
-        earlyForAlerts);
+        earlyForAlerts,
+        needsFullWindow,
+        floorPart);
   }
 
   /** 0 stands for 1, as in a message that does not have the field. */
@@ -62,17 +74,67 @@ public record Envelope(
         part == 0 ? 1 : part,
         samplesCoarsely,
         reserved,
-        earlyForAlerts);
+        earlyForAlerts,
+        needsFullWindow,
+        floorPart);
   }
 
   public Envelope withCoarseSampling(boolean coarse) {
     return new Envelope(
-        total, busiestSwitch, spread, epsilonPart, coarse, reserved, earlyForAlerts);
+        total,
+        busiestSwitch,
+        spread,
+        epsilonPart,
+        coarse,
+        reserved,
+        earlyForAlerts,
+        needsFullWindow,
+        floorPart);
   }
 
   public Envelope withEarlyForAlerts(boolean early) {
     return new Envelope(
-        total, busiestSwitch, spread, epsilonPart, samplesCoarsely, reserved, early);
+        total,
+        busiestSwitch,
+        spread,
+        epsilonPart,
+        samplesCoarsely,
+        reserved,
+        early,
+        needsFullWindow,
+        floorPart);
+  }
+
+  public Envelope withFullWindowNeeded(boolean needed) {
+    return new Envelope(
+        total,
+        busiestSwitch,
+        spread,
+        epsilonPart,
+        samplesCoarsely,
+        reserved,
+        earlyForAlerts,
+        needed,
+        floorPart);
+  }
+
+  /** 0 stands for the usual part, as in a message that does not have the field. */
+  public Envelope withFloorPart(double part) {
+    return new Envelope(
+        total,
+        busiestSwitch,
+        spread,
+        epsilonPart,
+        samplesCoarsely,
+        reserved,
+        earlyForAlerts,
+        needsFullWindow,
+        part == 0 ? USUAL_FLOOR_PART : part);
+  }
+
+  /** The floor's part as messages have it. */
+  public double floorPartUnlessUsual() {
+    return floorPart == USUAL_FLOOR_PART ? 0 : floorPart;
   }
 
   public Envelope withReservation(long counters, long uplinkBytes, int reserves) {
@@ -83,7 +145,9 @@ public record Envelope(
         epsilonPart,
         samplesCoarsely,
         new Reservation(counters, uplinkBytes, reserves),
-        earlyForAlerts);
+        earlyForAlerts,
+        needsFullWindow,
+        floorPart);
   }
 
   /**
@@ -101,7 +165,9 @@ public record Envelope(
             ? reserved.times(Math.max(1, other.total / Math.max(1, total)))
             : new Reservation(
                 other.reserved.counters(), other.reserved.uplinkBytes(), reserved.reserves()),
-        earlyForAlerts);
+        earlyForAlerts,
+        needsFullWindow,
+        floorPart);
   }
 
   /** With the lower of each limit. */
@@ -113,7 +179,9 @@ public record Envelope(
         epsilonPart,
         samplesCoarsely,
         reserved,
-        earlyForAlerts);
+        earlyForAlerts,
+        needsFullWindow,
+        floorPart);
   }
 
   public boolean leavesRoomForSampling() {

@@ -14,6 +14,7 @@ import org.highwater.lab.policy.Policy;
 import org.highwater.lab.policy.StormStudy;
 import org.highwater.lab.policy.Study;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.lab.windows.WindowStudy;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -42,7 +43,8 @@ final class StudyCommand implements Callable<Integer> {
         "envelope: the admitted mix at the traffic it was promised, and through storms.",
         "storm: bytes, pairs and the wait for the last seal, before, in and after a storm.",
         "attacks: the spread attacks, and fixed local thresholds.",
-        "dense: what fits on full links."
+        "dense: what fits on full links.",
+        "windows: the mix's sums over a window of --epochs, until that is full."
       })
   private String name;
 
@@ -115,12 +117,13 @@ final class StudyCommand implements Callable<Integer> {
                       growth,
                       mergeCapacity);
           case "attacks" -> new AttackStudy(study).run();
+          case "windows" -> WindowStudy.run(study).notOk() == 0;
           case "dense" -> DenseStudy.run(study);
           default ->
               throw wrong(
                   "no study \""
                       + name
-                      + "\": choose policies, admission, capacity, coverage, reservations, envelope, storm, attacks or dense");
+                      + "\": choose policies, admission, capacity, coverage, reservations, envelope, storm, attacks, dense or windows");
         };
     study.out().flush();
     return passed ? 0 : 1;

@@ -20,9 +20,11 @@ import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Envelope;
@@ -35,6 +37,7 @@ import org.highwater.core.query.Threshold;
 import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole network in virtual time, under one policy: the product's admission, meters, tuner and
@@ -52,6 +55,7 @@ public final class PolicyRun {
   private final List<PlannedQuery> queries = new ArrayList<>();
   private final Deque<List<TrafficStats>> stats = new ArrayDeque<>();
   private final Map<Long, Double> lastThresholds = new HashMap<>();
+  private final Map<Long, Cost> reserved = new HashMap<>();
   private final PairLevels levels = new PairLevels();
   private final DeviceSet enrolled;
   private final List<Member> members;
@@ -60,6 +64,7 @@ public final class PolicyRun {
   private long epoch;
   private boolean refreshed;
   private double localPart;
+  private @Nullable LocalMerge lastWithWindows;
 
   public PolicyRun(Workload workload, Policy policy, double headroom) {
     this.workload = workload;
@@ -95,6 +100,7 @@ public final class PolicyRun {
   public Verdict submit(Query query) {
     Verdict verdict = assess(query);
     if (verdict instanceof Verdict.Admitted admitted) {
+      reserved.put(version, verdict.cost());
       install(query, verdict.envelope(), admitted.ownMeasurement());
     }
     return verdict;
@@ -258,12 +264,28 @@ public final class PolicyRun {
     return program;
   }
 
+  /** Windows carry on from the last epoch's merge, so with them each epoch is merged only once. */
+  private LocalMerge mergeOf(Plan plan, long ofEpoch) {
+    if (plan.activeIn(ofEpoch).stream().noneMatch(planned -> planned.query().hasWindow())) {
+      lastWithWindows = null;
+      Catalog catalog = new Catalog(plan, enrolled, List.of(), Set.of());
+      return LocalMerge.onAllCores(ofEpoch, catalog, secret + ofEpoch);
+    }
+    Catalog catalog = new Catalog(plan, enrolled, List.of(), Set.of(), FleetChanges.NONE, reserved);
+    if (lastWithWindows == null) {
+      lastWithWindows = LocalMerge.onAllCores(ofEpoch, catalog, secret + ofEpoch);
+    } else {
+      lastWithWindows.close();
+      lastWithWindows = lastWithWindows.next(catalog);
+    }
+    return lastWithWindows;
+  }
+
   private EpochResult merge(Plan plan, long ofEpoch, DeviceSet contributors) {
     List<PlannedQuery> active = plan.activeIn(ofEpoch);
     Map<Long, Query> byNumber = new HashMap<>();
     active.forEach(planned -> byNumber.put(planned.number(), planned.query()));
-    Catalog catalog = new Catalog(plan, enrolled, List.of(), Set.of());
-    LocalMerge merge = LocalMerge.onAllCores(ofEpoch, catalog, secret + ofEpoch);
+    LocalMerge merge = mergeOf(plan, ofEpoch);
     contributors.stream()
         .forEach(id -> switches.get(id).frames.forEach(frame -> merge.add(id, frame)));
     List<Claim> claims =

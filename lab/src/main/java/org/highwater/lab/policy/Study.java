@@ -15,7 +15,7 @@ public record Study(
     Workload workload, int queries, int epochs, double headroom, boolean checked, PrintWriter out) {
 
   /** Throws if the oracle finds an answer untrue to its stated bound. */
-  EpochResult check(Workload traffic, EpochResult outcome) {
+  public EpochResult check(Workload traffic, EpochResult outcome) {
     List<Oracle.Wrong> wrong = checked ? Oracle.of(traffic).check(outcome.claims()) : List.of();
     if (!wrong.isEmpty()) {
       throw new IllegalStateException(wrong.size() + " wrong answers, such as " + wrong.get(0));
@@ -24,7 +24,7 @@ public record Study(
   }
 
   /** A network that has carried traffic for long enough that admission knows it. */
-  PolicyRun warm(Workload traffic) {
+  public PolicyRun warm(Workload traffic) {
     PolicyRun simulation = new PolicyRun(traffic, Policy.OURS, headroom);
     simulation.run();
     simulation.run();

@@ -48,6 +48,8 @@ public final class AdmissionCodec {
                 .setEnvelopeTotal(verdict.envelope().total())
                 .setEnvelopeBusiestSwitch(verdict.envelope().busiestSwitch())
                 .setEpsilonPart(verdict.envelope().epsilonPart())
+                .setFloorPart(verdict.envelope().floorPartUnlessUsual())
+                .setNeedsFullWindow(verdict.envelope().needsFullWindow())
                 .setEnvelopeSpread(verdict.envelope().spread())
                 .setSamplesCoarsely(verdict.envelope().samplesCoarsely())
                 .setReservedCounters(verdict.envelope().reserved().counters())
@@ -130,6 +132,8 @@ public final class AdmissionCodec {
         .withSpread(submit.getEnvelopeSpread())
         .withCoarseSampling(submit.getSamplesCoarsely())
         .withEpsilonPart(submit.getEpsilonPart())
+        .withFloorPart(submit.getFloorPart())
+        .withFullWindowNeeded(submit.getNeedsFullWindow())
         .withReservation(
             submit.getReservedCounters(), submit.getReservedUplinkBytes(), submit.getFromReserve());
   }

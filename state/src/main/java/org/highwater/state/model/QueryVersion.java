@@ -68,7 +68,8 @@ public record QueryVersion(
     return receipt.getEnvelopeFromEpoch() == 0
         ? planned.envelope()
         : new Envelope(receipt.getFirstEnvelopeTotal(), receipt.getFirstEnvelopeBusiestSwitch())
-            .withEpsilonPart(planned.envelope().epsilonPart());
+            .withEpsilonPart(planned.envelope().epsilonPart())
+            .withFullWindowNeeded(planned.envelope().needsFullWindow());
   }
 
   /** Whether its envelope has been raised since it was admitted. */
@@ -84,6 +85,31 @@ public record QueryVersion(
   /** The first epoch in the reply that acknowledged it, which a retry must repeat. */
   public long toldFirstEpoch() {
     return Math.max(planned.firstEpoch(), receipt.getToldFirstEpoch());
+  }
+
+  /** Whether it needs its full window, or carries on one that an earlier version still needed. */
+  public boolean awaitsFullWindow() {
+    return planned.envelope().needsFullWindow() || receipt.getInheritedEpochs() > 0;
+  }
+
+  /** How many of its first answers may be degraded, because its window is still filling. */
+  public int fillingEpochs() {
+    return awaitsFullWindow() ? query().windowEpochs() - 1 - receipt.getInheritedEpochs() : 0;
+  }
+
+  /** Notes how far that version has filled the window, unless this edit may restart it. */
+  QueryVersion continuingWindowOf(QueryVersion before) {
+    long since = planned.firstEpoch() - before.planned.firstEpoch();
+    if (!(planned.envelope().needsFullWindow() || since < before.fillingEpochs())
+        || !query().asksNoMoreThan(before.query())) {
+      return this;
+    }
+    long filled = since + before.receipt.getInheritedEpochs();
+    return inheriting((int) Math.min(filled, query().windowEpochs() - 1));
+  }
+
+  QueryVersion inheriting(int epochs) {
+    return new QueryVersion(planned, receipt.toBuilder().setInheritedEpochs(epochs).build());
   }
 
   QueryVersion raised(Envelope to, long fromEpoch, long planVersion) {

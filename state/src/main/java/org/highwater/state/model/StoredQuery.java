@@ -163,7 +163,7 @@ public record StoredQuery(
       QueryVersion edit =
           all.get(i).postponedTo(Math.max(earliestEpoch, before.planned().firstEpoch()));
       all.set(i - 1, before.endingWith(edit.planned().firstEpoch() - 1, planVersion));
-      all.set(i, edit.with(edit.planned().withPendingEdit(false)));
+      all.set(i, edit.with(edit.planned().withPendingEdit(false)).continuingWindowOf(before));
     }
     return with(all);
   }
@@ -224,7 +224,9 @@ public record StoredQuery(
     List<QueryVersion> all = new ArrayList<>();
     for (QueryVersion each : versions) {
       long lastEpoch = all.size() + 1 == versions.size() ? PlannedQuery.STANDING : firstEpoch - 1;
-      all.add(each.with(each.planned().withEpochs(firstEpoch, lastEpoch).withPendingEdit(false)));
+      all.add(
+          each.with(each.planned().withEpochs(firstEpoch, lastEpoch).withPendingEdit(false))
+              .inheriting(0));
     }
     return with(all);
   }

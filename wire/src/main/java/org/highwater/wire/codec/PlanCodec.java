@@ -182,6 +182,8 @@ public final class PlanCodec {
         .setEnvelopeBusiestSwitch(planned.envelope().busiestSwitch())
         .setEpsilonPart(
             planned.envelope().leavesRoomForSampling() ? planned.envelope().epsilonPart() : 0)
+        .setFloorPart(planned.envelope().floorPartUnlessUsual())
+        .setNeedsFullWindow(planned.envelope().needsFullWindow())
         .setEnvelopeSpread(planned.envelope().spread())
         .setSamplesCoarsely(planned.envelope().samplesCoarsely())
         .setEarlyForAlerts(planned.envelope().earlyForAlerts())
@@ -293,6 +295,8 @@ public final class PlanCodec {
             .withCoarseSampling(entry.getSamplesCoarsely())
             .withEarlyForAlerts(entry.getEarlyForAlerts())
             .withEpsilonPart(entry.getEpsilonPart())
+            .withFloorPart(entry.getFloorPart())
+            .withFullWindowNeeded(entry.getNeedsFullWindow())
             .withReservation(
                 entry.getReservedCounters(),
                 entry.getReservedUplinkBytes(),

@@ -129,6 +129,8 @@ class PlanCodecTest {
         new Envelope(random.nextDouble(1e15), random.nextDouble(1e12))
             .withSpread(random.nextDouble(1, 4_000))
             .withCoarseSampling(random.nextBoolean())
+            .withFullWindowNeeded(random.nextBoolean())
+            .withFloorPart(random.nextBoolean() ? 0 : 0.8)
             .withEpsilonPart(random.nextBoolean() ? 1 : random.nextDouble(0.1, 1))
             .withReservation(
                 random.nextInt(64_000), random.nextInt(1_000_000), random.nextInt(512)),

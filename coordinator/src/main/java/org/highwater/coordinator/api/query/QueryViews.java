@@ -53,8 +53,17 @@ public final class QueryViews {
             .put("from_epoch", version.toldFirstEpoch())
             .put("name", version.query().name())
             .put("quota_share", version.receipt().getShare());
+    putOkFromEpoch(json, version, version.toldFirstEpoch());
     withWarnings(json, version.receipt().getWarningsList()).setAll(forms(version.query()));
     return json.setAll(price(version.query(), version.firstEnvelope(), version.cost()));
+  }
+
+  /** The field is absent if every answer is promised to be ok. */
+  private static void putOkFromEpoch(ObjectNode json, QueryVersion version, long fromEpoch) {
+    json.remove("ok_from_epoch");
+    if (version.awaitsFullWindow()) {
+      json.put("ok_from_epoch", fromEpoch + version.fillingEpochs());
+    }
   }
 
   /** Replaces the warnings, whose field is absent if there are none. */
@@ -106,6 +115,7 @@ public final class QueryViews {
     json.remove("warnings");
     json.put("first_epoch", stored.planned().firstEpoch());
     json.put("from_epoch", stored.newest().planned().firstEpoch());
+    putOkFromEpoch(json, stored.newest(), stored.newest().planned().firstEpoch());
     json.put("gives_early_notices", stored.isStanding() && stored.planned().givesNotices());
     Envelope envelope = stored.planned().envelope();
     json.withObjectProperty("envelope")
@@ -196,7 +206,8 @@ public final class QueryViews {
         .put("busiest_switch", envelope.busiestSwitch())
         .put("unit", unit)
         .put("below_threshold", envelope.isBelowThreshold(query))
-        .put("covers_sampled_input", envelope.leavesRoomForSampling());
+        .put("covers_sampled_input", envelope.leavesRoomForSampling())
+        .put("needs_full_window", envelope.needsFullWindow());
     ObjectNode amounts = json.putObject("cost");
     long[] byBudget = cost.toArray();
     for (int budget = 0; budget < byBudget.length; budget++) {
