@@ -56,6 +56,7 @@ Reading full rings took 15 to 30 ns a digest once it was compiled, against 85 to
 ## Was it right?
 
 - tshark, on the same card, and the capture agreed on packets and bytes for all 7,151 combinations of family, protocol, destination, port and flags in 196,608 frames. A third were of each of the three kinds above.
+- A real switch on `xdp://` ran `OwnCaptureIT` once, with exact `ok` answers. While it was stopped, 2,400,000 SYNs came. It counted 1,999,306, and its bounds allowed for the other 400,694.
 - `XdpCaptureIT` sends 200,000 generated and damaged frames through the real program. Each digest must equal the Java parser's record, and each copy the frame. Eight of the program's checks were removed in turn, and the test failed each time.
   It uses a veth, since this kernel had refused `BPF_PROG_TEST_RUN`.
 

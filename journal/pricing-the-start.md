@@ -78,6 +78,8 @@ Those backlogs are of `carrier,seed=90417` in virtual time, at admission's price
 | six links of `dense`, seed 90417 | 397 | 357 | 278 | 325 | 340 |
 | `kestrel`, seed 5101 | 500 | 500 | 450 | 500 | 500 |
 
+With [the queue priced for IPv6](bugs/PF-956-a-captures-price-is-not-its-own.md), `capture://` holds 283,000, and is admitted 390, 266 and 446 on those fleets. `xdp://` holds 740,000 with eight receive queues, for 398, 291 and 453, and 1.44 million with one, for 406, 317 and 461. All these take five cores.
+
 **Both targets are missed.** On `carrier` 59 of the refused queries are shares without a filter, and each would count every packet until the first tuning.
 On `dense` the cold price is too careful for today's traffic: its 357 queries fell only 1 ms behind. It also allows for growth and for smaller packets, which that run did not have.
 

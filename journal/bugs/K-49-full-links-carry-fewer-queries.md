@@ -12,7 +12,7 @@ The mix needs more of a full link's switch than its budgets hold. In a small fle
 
 ## Fix
 
-[Pricing the real start](../pricing-the-start.md) took six captured links from 259 to 357, against 397 replayed. Keeping the promise after an idle epoch ([PF-954](PF-954-a-short-burst-defeats-the-forecast.md)) took them back to 278. The rest is refused for counters and for the mean of the processor.
+[Pricing the real start](../pricing-the-start.md) took six captured links from 259 to 357, against 397 replayed. Keeping the promise after an idle epoch ([PF-954](PF-954-a-short-burst-defeats-the-forecast.md)) took them back to 266. The rest is refused for counters and for the mean of the processor.
 Proposed: divide counting among threads by key, as for [K-46](K-46-live-full-link-falls-behind.md), and make counters cheaper.
 
 ## Test

@@ -1,6 +1,6 @@
-# PF-955. One distinct count can make the gate pass a whole flood
+# PF-955. One distinct count could make the gate pass a whole flood
 
-**Open.** While the gate has no example of a flood, it passes every packet that matches a distinct count whose shape of pair is rare in the plan. That costs the meter's time, and changes no count.
+While the gate had no example of a flood, it passed every packet that matched a distinct count whose shape of pair is rare in the plan. That cost the meter's time, and changed no count.
 
 ## How it showed
 
@@ -18,10 +18,11 @@ The count `spread-10`, of destination ports by source, matched the flood, and ha
 A gate that has fallen a whole parcel behind takes an example, and `Screen.markSampled` then hashes every shape. The harness ended a parcel every 18,600 packets, so its gate never took one.
 A flood that the gate keeps up with is passed in the product too, and so is one of several kinds. That was read, and not run.
 
-## What is left
+## Fix
 
-`Screen.listSampled` should hash the matching rows of such counts, as `PairHashSampler.pick` does. Lowering the constant is no fix, since only four shapes have levels.
+`Screen.listSampled` hashes the matching rows of such counts, as `PairHashSampler.pick` does. Lowering the constant would be no fix, since only four shapes have levels.
+A count by labels or routing fields still passes what it matches. Its hash costs several times as much, and the meter's helpers share that work.
 
 ## Test
 
-`GateTest.aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples` is marked as expected to fail.
+`GateTest.aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples`. The flood on `carrier` was not run again.

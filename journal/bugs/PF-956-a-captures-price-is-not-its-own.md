@@ -1,6 +1,6 @@
-# PF-956. A capture's price does not follow its IPv6 traffic or its threads
+# PF-956. A capture's price did not follow its IPv6 traffic or its threads
 
-**Open.** Admission takes every gated capture's queue to hold 363,636 packets, and its gate to work as a helper does. A link of mostly IPv6, or a switch with two cores, may drop packets at an epoch's start with queries that were admitted. Drops are counted in the bounds.
+Admission took every gated capture's queue to hold 363,636 packets, and its gate to work as a helper does. A link of mostly IPv6, or a switch with two cores, could drop packets at an epoch's start with queries that were admitted. Drops are counted in the bounds.
 
 ## How it showed
 
@@ -21,6 +21,11 @@ The documents had named only a capture on one core as priced cold. They now name
 - `Budgets.queuedRecords` assumes 22 bytes a packet, which is a sixth of IPv6. With IPv6 alone it is 42, and the queue holds 190,000. A train of packets that the kernel merged takes 24 bytes more.
 - `Switch.allowHelpers` tells all further cores as helpers, and the gate then takes one. With two cores nobody shares the selecting of what passes.
 
+## Fix
+
+The queue is priced at 50 bytes a packet, which is IPv6 with a time of its own. A train's further 24 bytes are not priced, since admission prices the same traffic in small packets too, which are many more. That was reasoned, and not run.
+A capture tells one helper fewer, and with five cores it has a gate and three helpers. No start is priced as presuming [any more](PF-954-a-short-burst-defeats-the-forecast.md).
+
 ## Test
 
-None.
+`GateTest.packetsThatComeAFewAtATimeFindTheRoomThatAdmissionCountsOn` has a case of IPv6, and `GatedSwitchTest.everyPacketCountsInItsOwnEpochThoughTheQueueFills` checks the helpers that are told.

@@ -23,6 +23,6 @@ An edit of a prefix list, a step of the clock and a paused process were reasoned
 | [PF-952](../bugs/PF-952-the-mix-saw-only-what-passed-the-gate.md): admission was not told of a shift in stopped traffic | fixed |
 | [PF-953](../bugs/PF-953-totals-filled-the-gates-queue.md): the queue held fewer packets than were priced | fixed |
 | [PF-954](../bugs/PF-954-a-short-burst-defeats-the-forecast.md): a burst of 100 ms on an idle network degraded 170 queries inside their envelopes | fixed |
-| [PF-955](../bugs/PF-955-one-count-opens-the-gate-to-a-flood.md): one distinct count made the gate pass a flood | open, with its cause |
-| [PF-956](../bugs/PF-956-a-captures-price-is-not-its-own.md): a capture's price ignores IPv6 and the gate's core | open |
+| [PF-955](../bugs/PF-955-one-count-opens-the-gate-to-a-flood.md): one distinct count made the gate pass a flood | fixed |
+| [PF-956](../bugs/PF-956-a-captures-price-is-not-its-own.md): a capture's price ignores IPv6 and the gate's core | fixed |
 | [PF-957](../bugs/PF-957-a-cold-or-flooded-epoch-degrades-a-few.md): a few queries are degraded in some cold or flooded epochs | open |

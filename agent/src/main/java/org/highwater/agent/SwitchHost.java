@@ -51,7 +51,7 @@ public final class SwitchHost implements AutoCloseable {
 
   private static final int QUIET_UNTIL_MS = 3_500;
 
-  /** Threads that a switch may start beside its own. A full link may take four cores. */
+  /** Threads that a switch may start beside its own and a capture's gate. */
   public static final int MAX_HELPERS = 3;
 
   private final EventLoopGroup threads;
@@ -207,7 +207,8 @@ public final class SwitchHost implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     // Packed switches have one another to keep the cores busy.
     if (added.size() == 1 && running.size() == 1 && cores > 1) {
-      added.getFirst().node.allowHelpers(Math.min(MAX_HELPERS, cores - 1));
+      int gates = switches.getFirst().source().queueBytes() > 0 ? 1 : 0;
+      added.getFirst().node.allowHelpers(Math.min(MAX_HELPERS + gates, cores - 1));
     }
     for (int i = 0; i < added.size(); i++) {
       added.get(i).start((long) START_GAP_MS * (i / loops.size()));

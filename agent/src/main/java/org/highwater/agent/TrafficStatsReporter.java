@@ -161,8 +161,10 @@ final class TrafficStatsReporter {
     }
     stats.setLackingFields(stats.getLackingFields() | source.lackingFields());
     int queued = helpers > 0 ? Budgets.queuedRecords(source.queueBytes()) : 0;
+    // A gate takes one of those threads, and shares none of the work on what passes it.
+    stats.setHelpers(queued > 0 ? helpers - 1 : helpers);
     stats.setRingRecords(source.ringRecords() + queued);
     stats.setLongestWaitMs(source.holding().longestWaitMs());
-    return uplink.offer(Upstream.newBuilder().setStats(stats.setHelpers(helpers)).build());
+    return uplink.offer(Upstream.newBuilder().setStats(stats).build());
   }
 }

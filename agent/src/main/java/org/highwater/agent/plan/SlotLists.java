@@ -1,6 +1,8 @@
 package org.highwater.agent.plan;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * For each class, the slots of one kind of measurement, back to back. The last list is that of the
@@ -15,5 +17,14 @@ public record SlotLists(int[] starts, int[] slots) {
       starts[list + 1] = starts[list] + lists[list].length;
     }
     return new SlotLists(starts, Arrays.stream(lists).flatMapToInt(Arrays::stream).toArray());
+  }
+
+  /** The same lists with only these slots. */
+  SlotLists only(IntPredicate kept) {
+    return of(
+        IntStream.range(0, starts.length - 1)
+            .mapToObj(list -> Arrays.stream(slots, starts[list], starts[list + 1]))
+            .map(list -> list.filter(kept).toArray())
+            .toArray(int[][]::new));
   }
 }

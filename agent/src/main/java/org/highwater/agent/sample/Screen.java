@@ -9,6 +9,7 @@ import org.highwater.agent.classify.Classifier;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.Sieve;
+import org.highwater.agent.plan.SlotLists;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 
@@ -61,7 +62,7 @@ public final class Screen {
   public void follow(SamplingRules next) {
     rules = next;
     Sieve ofSums = next.thresholds.sieve();
-    Sieve ofPairs = next.shapes.sieve;
+    Sieve ofPairs = next.shapes.sieveOfOthers();
     guards = join(ofSums.guards(), ofPairs.guards());
     for (int at = 0; at < lifts.length; at++) {
       lifts[at] = guards - join(ofSums.leastCutsOf(at), ofPairs.leastCutsOf(at));
@@ -93,8 +94,33 @@ public final class Screen {
         levels);
     putLifted(levels, lifts[lifts.length - 1], size, reached);
     addLifted(levels, lifts, classified.hits, classified.hitCount, reached);
+    reachWithoutLevels(batch, classified);
     listReached(reached, guards, size, rows);
     return Lanes.keepNonNegative(rows, 0, size, rows);
+  }
+
+  private void reachWithoutLevels(RecordBatch batch, SampledBatch classified) {
+    SlotLists lists = rules.shapes.withoutLevels;
+    if (lists.slots().length == 0) {
+      return;
+    }
+    for (int i = 0; i < classified.hitCount; i++) {
+      reachByHashes(lists, classified.hits[i] >>> 8, batch, classified.hits[i] & 0xff);
+    }
+    int ofAll = lifts.length - 1;
+    if (lists.starts()[ofAll] < lists.slots().length) {
+      for (int row = 0; row < batch.size; row++) {
+        reachByHashes(lists, ofAll, batch, row);
+      }
+    }
+  }
+
+  private void reachByHashes(SlotLists lists, int someClass, RecordBatch batch, int row) {
+    for (int at = lists.starts()[someClass]; at < lists.starts()[someClass + 1]; at++) {
+      int slot = lists.slots()[at];
+      long hash = PairHashSampler.hash(slot, batch, row, rules);
+      reached[row] |= ((hash >>> 2) - rules.shapes.cuts[slot]) >> 63;
+    }
   }
 
   private static void putLevels(int[] ofSums, int[] ofPairs, int size, long[] levels) {

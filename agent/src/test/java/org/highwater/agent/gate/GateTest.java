@@ -40,7 +40,6 @@ import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gate and its queue, against a sampler that sees every record with the same draws. */
 class GateTest {
@@ -174,13 +173,14 @@ class GateTest {
     assertThat(epoch.arrivedMs()).isEqualTo(70);
   }
 
-  @Test
-  void packetsThatComeAFewAtATimeFindTheRoomThatAdmissionCountsOn() {
+  @ParameterizedTest(name = "IPv6: {0}")
+  @ValueSource(booleans = {false, true})
+  void packetsThatComeAFewAtATimeFindTheRoomThatAdmissionCountsOn(boolean v6) {
     open(randomPlan());
     epoch.follow(rules, NO_EARLY_NOTICES);
     RecordBatch few = new RecordBatch();
     for (int row = 0; row < 50; row++) {
-      add(few, Header.of(false, 9, 443, Header.UDP, 0), 0, 7, 1, 60);
+      add(few, Header.of(v6, 9, 443, Header.UDP, 0), 0, 7, 1, 60);
     }
     int held = 0;
     for (; gate.hasRoom(); held += few.size) {
@@ -188,7 +188,7 @@ class GateTest {
       gate.rest();
     }
 
-    assertThat(held).isGreaterThan(Budgets.queuedRecords(QUEUE_BYTES));
+    assertThat(held).isGreaterThan(v6 ? Budgets.queuedRecords(QUEUE_BYTES) : QUEUE_BYTES / 22);
   }
 
   @Test
@@ -229,9 +229,6 @@ class GateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-955: a count whose shape is not hashed passes all that it matches",
-      withExceptions = AssertionError.class)
   void aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples() {
     open(planOf(List.of(query("src_ip", "{'distinct': ['dst_port']}", "'dst_port': [443]"))));
     sampleLess();

@@ -22,8 +22,8 @@ public final class Budgets {
   /** A capture's rings and the queue behind its gate, together. A requirement of the product. */
   public static final int INPUT_BUFFER_BYTES = 64_000_000;
 
-  /** What a packet takes in that queue, if a sixth of the packets are IPv6. */
-  private static final int QUEUED_RECORD_BYTES = 22;
+  /** The most that a packet takes in that queue: one of IPv6, with its own time. */
+  private static final int QUEUED_RECORD_BYTES = 50;
 
   /**
    * The most measurements that may stand. Their own state and their filters' then takes about half

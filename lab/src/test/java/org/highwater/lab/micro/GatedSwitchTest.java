@@ -89,6 +89,7 @@ class GatedSwitchTest {
     run(capture, coordinator, furtherThreads, _ -> capture.completeUntilMs(0) > nowMs.get() - 300);
 
     assertThat(capture.reader).isEqualTo(GateThread.NAME);
+    assertThat(coordinator.stats().getHelpers()).as("less the gate").isEqualTo(furtherThreads - 1);
     for (long epoch = 1; epoch <= EPOCHS; epoch++) {
       check(merge(plan, epoch, frames).getFirst());
     }
