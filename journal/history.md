@@ -57,6 +57,28 @@ The labels are random letters, and one in a hundred is absent from each step, so
 I first kept each key's largest values in a binary heap, and guessed that its cache misses would not matter. There are 4,000 heaps, of up to 35 kB each. The two changes between the runs were not timed apart.
 **The percentile misses its target here,** and has not been timed on a quiet machine. It takes only a little longer than the 399 days, which read about as many keys and select nothing, so decoding is what is left. Steps could be decoded on several threads.
 
+### Reading faster
+
+A month is 17 million keys in 200 MB, so 2 s allows 115 ns for each. My guess that decoding was what was left was half right: a profile gave a quarter to the order statistics, a sixth to comparing keys, and a sixth to zstd.
+The table has the reader alone, on the bench's data, as the thread's CPU time for the second and third request of two processes. The load average was 60 to 107 on 32 cores, and runs of one version differ by up to 0.4 s. All versions gave the same result.
+
+| each change on top of those above | a month's 95th percentile |
+| --- | --- |
+| before | 3.2 to 3.6 s |
+| no `Arrays.fill` of four values, which the profile blamed for 16% | 3.0 to 3.4 s |
+| a column of keys compared with the last one in runs, and loops in place of streams | 2.6 to 3.0 s |
+| varints of up to eight bytes without a branch | 2.6 to 3.0 s: no gain by itself |
+| points handed to the keys in blocks, since 4,000 buffers are on as many pages (`KeyPercentiles`) | 2.4 to 2.6 s |
+| a partition without branches | 2.3 to 2.6 s |
+| buffers reused, and the loop over values in a method of its own | 2.0 to 2.2 s |
+| the same for the loop over a point's keys, in a later round where the row above took 1.8 to 2.0 s | **1.7 to 1.9 s** |
+| no estimates computed, which was not kept | 1.7 to 1.8 s |
+
+A new process's first request takes 0.7 s more, for compiling. A day's plot takes 75 to 110 ms once compiled, as against 90 to 140 ms before.
+A quarter of what is left is zstd, on a column of keys that the bench makes differ in every step. Steps with the same keys skip that. More threads were not tried, since they would take cores from the merge.
+
+### A return with an empty disk
+
 With an empty disk, a coordinator was ready after 7.6 s, and had copied 1.8 GB after 52 s. The slowest of 100 answers meanwhile reached a client 265 ms after its close.
 In the first run it copied 10.9 GB in about 305 s. **20 of 1,240 answers were late then,** which is as many as one epoch has, by up to 7.7 s after the close. The returning coordinator also lost touch with the majority once.
 I do not know whether the copying or the overloaded machine caused that, since the run's logs were deleted before I looked. It needs a run on a quiet machine.

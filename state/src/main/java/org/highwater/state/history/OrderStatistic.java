@@ -35,42 +35,68 @@ final class OrderStatistic {
     if (signed < edge) {
       values[size++] = signed;
       if (size == values.length) {
-        cutDown();
+        cutDown(size);
       }
     }
+  }
+
+  /** Adds so many values that lie a stride apart, without a branch that depends on them. */
+  void addAll(double[] from, int first, int stride, int count) {
+    int filled = size;
+    for (int i = 0, at = first; i < count; i++, at += stride) {
+      double signed = sign * from[at];
+      values[filled] = signed;
+      filled += isLess(signed, edge);
+      if (filled == values.length) {
+        cutDown(filled);
+        filled = kept;
+      }
+    }
+    size = filled;
+  }
+
+  /** 1 or 0, by the sign of the difference. At least one must be finite. */
+  private static int isLess(double value, double than) {
+    // Adding 0 turns a negative zero into a positive one.
+    return (int) (Double.doubleToRawLongBits(value - than + 0.0) >>> 63);
   }
 
   /** Call it once all n values are added. */
   double value() {
     if (size > kept || edge == Double.POSITIVE_INFINITY) {
-      cutDown();
+      cutDown(size);
     }
     return sign * edge;
   }
 
-  private void cutDown() {
+  private void cutDown(int filled) {
     int wanted = kept - 1;
-    for (int low = 0, high = size - 1; low < high; ) {
+    for (int low = 0, high = filled; high - low > 1; ) {
       double pivot = values[(low + high) >>> 1];
-      int left = low;
-      int right = high;
-      while (left <= right) {
-        while (values[left] < pivot) {
-          left++;
-        }
-        while (values[right] > pivot) {
-          right--;
-        }
-        if (left <= right) {
-          double moved = values[left];
-          values[left++] = values[right];
-          values[right--] = moved;
-        }
+      int below = moveToFront(low, high, pivot);
+      if (wanted < below) {
+        high = below;
+      } else if (below > low) {
+        low = below;
+      } else {
+        // The pivot is the least. Passing all of its equals keeps ties from taking a round each.
+        low = moveToFront(low, high, Math.nextUp(pivot));
+        high = wanted < low ? low : high;
       }
-      low = right < wanted ? left : low;
-      high = wanted < left ? right : high;
     }
     edge = values[wanted];
     size = kept;
+  }
+
+  /** Lomuto's partition, without a branch. Returns where the values below the bound end. */
+  private int moveToFront(int low, int high, double bound) {
+    int below = low;
+    for (int at = low; at < high; at++) {
+      double value = values[at];
+      values[at] = values[below];
+      values[below] = value;
+      below += isLess(value, bound);
+    }
+    return below;
   }
 }

@@ -45,20 +45,24 @@ final class PointSum implements StepCodec.Visitor {
   @Override
   public void key(int number, double estimate, double lower, double upper) {
     if (number >= isListed.length) {
-      isListed = Arrays.copyOf(isListed, 2 * number + 1);
-      listed = Arrays.copyOf(listed, isListed.length);
-      sums = Arrays.copyOf(sums, STRIDE * isListed.length);
+      growFor(number);
     }
     int at = STRIDE * number;
-    if (!isListed[number]) {
+    boolean isFirst = !isListed[number];
+    if (isFirst) {
       isListed[number] = true;
       listed[size++] = number;
-      Arrays.fill(sums, at, at + STRIDE, 0);
     }
-    sums[at] += estimate;
-    sums[at + 1] += lower;
-    sums[at + 2] += upper;
-    sums[at + 3] += unlistedOfLast;
+    sums[at] = isFirst ? estimate : sums[at] + estimate;
+    sums[at + 1] = isFirst ? lower : sums[at + 1] + lower;
+    sums[at + 2] = isFirst ? upper : sums[at + 2] + upper;
+    sums[at + 3] = isFirst ? unlistedOfLast : sums[at + 3] + unlistedOfLast;
+  }
+
+  private void growFor(int number) {
+    isListed = Arrays.copyOf(isListed, 2 * number + 1);
+    listed = Arrays.copyOf(listed, isListed.length);
+    sums = Arrays.copyOf(sums, STRIDE * isListed.length);
   }
 
   /** How many keys it lists. */
@@ -66,9 +70,9 @@ final class PointSum implements StepCodec.Visitor {
     return size;
   }
 
-  /** The number of the key that is listed in this place. */
-  int listed(int place) {
-    return listed[place];
+  /** Their numbers. */
+  int[] listed() {
+    return Arrays.copyOf(listed, size);
   }
 
   boolean lists(int number) {

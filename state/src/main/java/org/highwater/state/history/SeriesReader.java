@@ -144,63 +144,46 @@ public final class SeriesReader {
   private double upperBeside(List<ListedKey> keys) {
     BitSet shown = new BitSet();
     keys.forEach(key -> shown.set(codec.numberOf(key.key())));
-    return wanted(Selection.ALL)
-        .filter(number -> !shown.get(number))
-        .mapToDouble(sum::upper)
-        .reduce(sum.unlistedUpper(), Math::max);
+    double upper = sum.unlistedUpper();
+    for (int number : sum.listed()) {
+      if (!shown.get(number)) {
+        upper = Math.max(upper, sum.upper(number));
+      }
+    }
+    return upper;
   }
 
   private List<ListedKey> keysOfPoint(Selection selection) {
-    int[] wanted = wanted(selection).toArray();
+    int[] wanted = wanted(selection);
     int count = Math.min(wanted.length, selection.top());
     if (count == 0) {
       return List.of();
     }
     OrderStatistic edge = new OrderStatistic(wanted.length - count + 1, wanted.length);
-    IntStream.of(wanted).forEach(number -> edge.add(sum.estimate(number)));
-    return IntStream.of(wanted)
-        .filter(number -> sum.estimate(number) >= edge.value())
-        .mapToObj(
-            number ->
-                new ListedKey(
-                    codec.key(number), sum.estimate(number), sum.lower(number), sum.upper(number)))
-        .sorted(
-            Comparator.comparingDouble(ListedKey::estimate)
-                .reversed()
-                .thenComparing(key -> StoredKey.write(key.key())))
-        .limit(count)
-        .toList();
-  }
-
-  private IntStream wanted(Selection selection) {
-    return selection.key() == null
-        ? IntStream.range(0, sum.size()).map(sum::listed)
-        : IntStream.of(codec.numberOf(selection.key())).filter(sum::lists);
-  }
-
-  /** One key's lower and upper ends in the points so far. */
-  private static final class Ends {
-    final OrderStatistic lower;
-    final OrderStatistic upper;
-    int points;
-
-    Ends(int rank, int count) {
-      lower = new OrderStatistic(rank, count);
-      upper = new OrderStatistic(rank, count);
+    for (int number : wanted) {
+      edge.add(sum.estimate(number));
     }
-
-    /** The points that it has not had, up to this one, did not list it. */
-    void catchUp(double[] unlistedUppers, int point) {
-      while (points < point) {
-        add(0, unlistedUppers[points]);
+    double least = edge.value();
+    List<ListedKey> keys = new ArrayList<>();
+    for (int number : wanted) {
+      if (sum.estimate(number) >= least) {
+        keys.add(
+            new ListedKey(
+                codec.key(number), sum.estimate(number), sum.lower(number), sum.upper(number)));
       }
     }
+    keys.sort(
+        Comparator.comparingDouble(ListedKey::estimate)
+            .reversed()
+            .thenComparing(key -> StoredKey.write(key.key())));
+    return List.copyOf(keys.subList(0, count));
+  }
 
-    void add(double lowerEnd, double upperEnd) {
-      lower.add(lowerEnd);
-      upper.add(upperEnd);
-      points++;
-    }
+  /** The numbers of those of the point's keys that are selected. */
+  private int[] wanted(Selection selection) {
+    return selection.key() == null
+        ? sum.listed()
+        : IntStream.of(codec.numberOf(selection.key())).filter(sum::lists).toArray();
   }
 
   /**
@@ -223,8 +206,7 @@ public final class SeriesReader {
             Math.min(
                 MAX_VALUES / Math.max(1, count),
                 MAX_KEPT_VALUES / Math.max(1, OrderStatistic.kept(rank, count))));
-    List<@Nullable Ends> byNumber = new ArrayList<>();
-    double[] unlistedUppers = new double[count];
+    KeyPercentiles ends = new KeyPercentiles(rank, count);
     long gaps = 0;
     double delta = 0;
     for (int point = 0; point < count; point++) {
@@ -233,33 +215,28 @@ public final class SeriesReader {
         throw new TooMuchException(
             "this range has too many different keys for a percentile: give key, or a shorter range");
       }
-      while (byNumber.size() < codec.keyCount()) {
-        byNumber.add(null);
-      }
       gaps += sum.gaps;
       delta += sum.delta;
-      unlistedUppers[point] = sum.unlistedUpper();
-      for (int number : wanted(selection).toArray()) {
-        Ends ends = byNumber.get(number);
-        if (ends == null) {
-          ends = new Ends(rank, count);
-          byNumber.set(number, ends);
-        }
-        ends.catchUp(unlistedUppers, point);
-        ends.add(sum.lower(number), sum.upper(number));
-      }
+      addPoint(ends, selection);
     }
     List<Percentile.Key> keys = new ArrayList<>();
-    for (int number = 0; number < byNumber.size(); number++) {
-      Ends ends = byNumber.get(number);
-      if (ends != null) {
-        ends.catchUp(unlistedUppers, count);
-        keys.add(new Percentile.Key(codec.key(number), ends.lower.value(), ends.upper.value()));
-      }
+    for (int at = 0; at < ends.keys(); at++) {
+      int number = selection.key() == null ? at : codec.numberOf(selection.key());
+      keys.add(new Percentile.Key(codec.key(number), ends.lower(at), ends.upper(at)));
     }
     keys.sort(Comparator.comparingDouble(Percentile.Key::upper).reversed());
     return new Percentile(
         count, gaps, Math.min(1, delta), keys.subList(0, Math.min(keys.size(), selection.top())));
+  }
+
+  /** Every key that the codec has numbered was listed by some point. A selected one becomes key 0. */
+  private void addPoint(KeyPercentiles ends, Selection selection) {
+    int[] wanted = wanted(selection);
+    boolean isAll = selection.key() == null;
+    ends.point(sum.unlistedUpper(), isAll ? codec.keyCount() : Math.max(ends.keys(), wanted.length));
+    for (int number : wanted) {
+      ends.list(isAll ? number : 0, sum.lower(number), sum.upper(number));
+    }
   }
 
   private void read(Step step) throws IOException {

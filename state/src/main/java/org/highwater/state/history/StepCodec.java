@@ -21,8 +21,8 @@ import org.highwater.wire.codec.ByteSource;
  * texts in one sorted and compressed column, and then each key's lower end, width and estimate.
  *
  * <p>An instance reads steps, on one thread. It numbers keys from 0 as they first come.
- * Neighbouring steps mostly have the same keys, so it compares a column with the last one, and
- * seldom hashes.
+ * Neighbouring steps mostly have the same keys, so it compares whole runs of a column with the last one, and
+ * hashes only where they part.
  */
 public final class StepCodec {
   private static final int ZSTD_LEVEL = 3;
@@ -40,12 +40,21 @@ public final class StepCodec {
   private final List<String> texts = new ArrayList<>();
   private final Map<String, Integer> numbers = new HashMap<>();
 
-  /** The last column: compressed, plain, where each key's text lies, and each key's number. */
+  /** The last column: compressed, plain, where each key begins and the last ends, and each key's number. */
   private byte[] packed = {};
 
+  private int packedLength;
   private byte[] column = {};
-  private int[] bounds = {};
+  private int[] starts = {0};
   private int[] columnNumbers = {};
+
+  /** For a step and its plain column. Fresh arrays of this size would each miss the cache. */
+  private byte[] content = {};
+
+  private byte[] spare = {};
+
+  /** By number, a key's place in the last column that had it. */
+  private int[] places = {};
 
   public static ByteString write(List<Point> points) {
     ByteSink step = new ByteSink();
@@ -89,53 +98,96 @@ public final class StepCodec {
   }
 
   void read(ByteString step, Visitor visitor) {
-    for (ByteSource source = new ByteSource(step.toByteArray()); source.remaining() > 0; ) {
+    content = atLeast(content, step.size() + Long.BYTES);
+    step.copyTo(content, 0);
+    for (ByteSource source = new ByteSource(content).reset(content, 0, step.size()); source.remaining() > 0; ) {
       visitor.point(
           (int) source.varint(),
           source.varint(),
           Double.longBitsToDouble(source.fixed(Long.BYTES)),
           (double) source.varint());
       readColumn(source);
-      for (int number : columnNumbers) {
-        long lower = source.varint();
-        long width = source.varint();
-        double estimate = lower + Math.rint((double) width * source.fixed(2) / ESTIMATE_PLACES);
-        visitor.key(number, estimate, (double) lower, (double) (lower + width));
-      }
+      readValues(source, visitor);
     }
+  }
+
+  private void readValues(ByteSource source, Visitor visitor) {
+    for (int number : columnNumbers) {
+      long lower = source.wideVarint();
+      long width = source.wideVarint();
+      double estimate = lower + Math.rint((double) width * source.fixed(2) / ESTIMATE_PLACES);
+      visitor.key(number, estimate, (double) lower, (double) (lower + width));
+    }
+  }
+
+  private static byte[] atLeast(byte[] buffer, int length) {
+    return buffer.length >= length ? buffer : new byte[length + length / 4];
   }
 
   private void readColumn(ByteSource source) {
     int count = source.varintUpTo(source.remaining());
     int length = source.varintUpTo(source.remaining());
     int from = source.skip(length);
-    if (Arrays.equals(packed, 0, packed.length, source.array(), from, from + length)) {
+    if (Arrays.equals(packed, 0, packedLength, source.array(), from, from + length)) {
       return;
     }
-    packed = Arrays.copyOfRange(source.array(), from, from + length);
-    ByteSource plain = new ByteSource(count == 0 ? new byte[0] : Zstd.decompress(packed));
-    int[] newBounds = new int[2 * count];
-    int[] newNumbers = new int[count];
-    for (int key = 0, last = 0; key < count; key++) {
-      int size = plain.varintUpTo(plain.remaining());
-      int start = plain.skip(size);
-      newBounds[2 * key] = start;
-      newBounds[2 * key + 1] = start + size;
-      int order = -1;
-      while (last < columnNumbers.length && order < 0) {
-        order =
-            Arrays.compareUnsigned(
-                column, bounds[2 * last], bounds[2 * last + 1], plain.array(), start, start + size);
-        last += order <= 0 ? 1 : 0;
-      }
-      newNumbers[key] =
-          order == 0
-              ? columnNumbers[last - 1]
-              : numbers.computeIfAbsent(new String(plain.array(), start, size, UTF_8), this::add);
+    packed = atLeast(packed, length);
+    packedLength = length;
+    System.arraycopy(source.array(), from, packed, 0, length);
+    int plainLength = Math.toIntExact(Zstd.getFrameContentSize(packed, 0, length));
+    spare = atLeast(spare, plainLength);
+    if (count > 0) {
+      Zstd.decompressByteArray(spare, 0, plainLength, packed, 0, length);
     }
+    ByteSource plain = new ByteSource(spare).reset(spare, 0, plainLength);
+    int[] newStarts = new int[count + 1];
+    int[] newNumbers = new int[count];
+    for (int key = 0, last = 0; key < count; ) {
+      int same = Math.min(count - key, keysInCommon(last, plain));
+      int shift = plain.position() - starts[last];
+      for (int i = 0; i < same; i++) {
+        newStarts[key + i] = starts[last + i] + shift;
+      }
+      System.arraycopy(columnNumbers, last, newNumbers, key, same);
+      plain.skip(starts[last + same] - starts[last]);
+      key += same;
+      last += same;
+      if (key < count) {
+        newStarts[key] = plain.position();
+        int size = plain.varintUpTo(plain.remaining());
+        String text = new String(plain.array(), plain.skip(size), size, UTF_8);
+        int number = numbers.computeIfAbsent(text, this::add);
+        newNumbers[key++] = number;
+        int place = number < places.length ? places[number] : -1;
+        if (place >= last && place < columnNumbers.length && columnNumbers[place] == number) {
+          last = place + 1;
+        }
+      }
+    }
+    newStarts[count] = plain.position();
+    spare = column;
     column = plain.array();
-    bounds = newBounds;
+    starts = newStarts;
     columnNumbers = newNumbers;
+    if (places.length < texts.size()) {
+      places = new int[2 * texts.size()];
+    }
+    for (int key = 0; key < count; key++) {
+      places[newNumbers[key]] = key;
+    }
+  }
+
+  /** How many of the last column's keys, from this place on, come next in a new column too. */
+  private int keysInCommon(int last, ByteSource plain) {
+    int from = starts[last];
+    int differsAt =
+        Arrays.mismatch(
+            column, from, starts[columnNumbers.length], plain.array(), plain.position(), plain.position() + plain.remaining());
+    int end = last;
+    while (end < columnNumbers.length && (differsAt < 0 || starts[end + 1] <= from + differsAt)) {
+      end++;
+    }
+    return end - last;
   }
 
   private int add(String text) {

@@ -1,5 +1,6 @@
 package org.highwater.system.operators;
 
+import org.junit.jupiter.api.io.CleanupMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.system.operators.Operator.A;
 import static org.highwater.system.operators.Operator.B;
@@ -63,7 +64,7 @@ class HistoryBench {
   private final List<String> labels = new ArrayList<>();
 
   @Test
-  void measure(@TempDir Path directory) throws Exception {
+  void measure(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     Workload workload = Workload.parse("demo,seed=11,switches=8");
     Cluster cluster =
         Cluster.up(
@@ -197,7 +198,7 @@ class HistoryBench {
 
   private static void time(Operator operator, String path) throws InterruptedException {
     StringBuilder times = new StringBuilder();
-    for (int run = 0; run < 3; run++) {
+    for (int run = 0; run < 5; run++) {
       long startNanos = System.nanoTime();
       Operator.Reply reply = operator.get(A, path);
       times.append(
@@ -241,6 +242,7 @@ class HistoryBench {
         System.currentTimeMillis() - startMs,
         delaysMs.size(),
         delaysMs.stream().mapToLong(Long::longValue).max().orElseThrow());
+    assertThat(delaysMs).as("the waits for answers").allMatch(delayMs -> delayMs <= 3_000);
     assertThat(operator.read(C, path)).isEqualTo(operator.read(A, path));
   }
 }

@@ -85,6 +85,20 @@ public final class ByteSource {
         | (word >>> 3 & 0x7f << 21);
   }
 
+  /** As {@link #varint}, but faster where many numbers take over four bytes. */
+  public long wideVarint() {
+    long word = position + 8 > bytes.length ? -1 : (long) LONGS.get(bytes, position);
+    long stops = ~word & 0x8080808080808080L;
+    if (stops == 0) {
+      return varintByBytes();
+    }
+    skip((Long.numberOfTrailingZeros(stops) + 1) >>> 3);
+    word &= stops ^ stops - 1;
+    word = (word & 0x007f007f007f007fL) | (word >>> 1 & 0x3f803f803f803f80L);
+    word = (word & 0x00003fff00003fffL) | (word >>> 2 & 0x0fffc0000fffc000L);
+    return (word & 0xfffffffL) | (word >>> 4 & 0xfffffffL << 28);
+  }
+
   private long varintByBytes() {
     long value = 0;
     for (int shift = 0; shift < 63; shift += 7) {
