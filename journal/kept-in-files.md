@@ -23,6 +23,11 @@ The parser's own messages quote the line, which may hold a webhook's URL, so `Se
 
 The reader keeps a file in memory once for each separator that it tries. That is harmless in the command line, but 16 MB of one-letter rows would be 8 million rows, three times over, in a coordinator. So it counts separators and lines first, and refuses.
 
+## Files as spreadsheets save them
+
+Two samples were saved again in 119 ways, and sent to a live cluster. Separators, byte order marks, titles, line ends and ways of writing numbers gave the same list, and damaged cells a refusal that named their line or prefix. Three faults were fixed:
+`Globex` beside `GLOBEX` became two customers in silence, and now gets a note; full-width brackets became part of a column's name; and the refusal of `LIMIT (MBPS)` did not say that it may be bytes.
+
 ## What a dry run cannot say
 
 A query on a list that the same run would add cannot be priced, and its row says so. The room for lists and the quota of rules are checked only when they are saved.

@@ -1,9 +1,11 @@
 package org.highwater.coordinator.sheet;
 
+import java.text.Normalizer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -56,7 +58,7 @@ final class LimitColumn {
     this.sheet = sheet;
     this.headings = headings;
     this.column = column;
-    String heading = headings.cell(column);
+    String heading = Normalizer.normalize(headings.cell(column), Normalizer.Form.NFKC);
     Matcher stated = BRACKETED.matcher(heading);
     boolean inBrackets = stated.find();
     String outside = inBrackets ? heading.substring(0, stated.start()) : heading;
@@ -126,14 +128,18 @@ final class LimitColumn {
       text = plain(digits.group(), row, clearMarks) + text.substring(digits.end());
     }
     String withUnit = withUnit(text, row);
-    return QueryText.parseColumnValue(withUnit)
-        .orElseThrow(
-            () ->
-                sheet.wrong(
-                    row,
-                    "\""
-                        + withUnit
-                        + "\" is not a positive number, or a rate such as 2 Gbps or 100 kpps"));
+    Optional<ColumnValue> value = QueryText.parseColumnValue(withUnit);
+    if (value.isEmpty() && withUnit.matches(".*B(PS|ps)")) {
+      throw sheet.wrong(
+          row, "\"" + withUnit + "\" may be bits or bytes; give bits, with a small b as in Mbps");
+    }
+    return value.orElseThrow(
+        () ->
+            sheet.wrong(
+                row,
+                "\""
+                    + withUnit
+                    + "\" is not a positive number, or a rate such as 2 Gbps or 100 kpps"));
   }
 
   /** A cell that states no unit has the heading's, and {@code 10G} has it at its own scale. */

@@ -1789,7 +1789,7 @@ components:
         column_names: {type: array, items: {type: string}}
         columns: {$ref: "#/components/schemas/Columns"}
         unknown_labels: {type: array, items: {type: string}, description: "Only in the reply to a PUT: up to 20 labels whose values were left out, since no entry has them."}
-        notes: {type: array, items: {type: string}, description: "Only in the reply to a PUT of CSV: why columns were left out."}
+        notes: {type: array, items: {type: string}, description: "Only in the reply to a PUT of CSV: why columns were left out, and labels that look alike."}
     Columns:
       type: object
       description: By column and label, a threshold. It is a number for a query's whole window, or a rate such as 2 Gbps.

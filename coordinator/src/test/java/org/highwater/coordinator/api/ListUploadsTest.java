@@ -35,6 +35,17 @@ class ListUploadsTest extends TwoNodes {
   }
 
   @Test
+  void labelsThatLookAlikeArePointedOutAndAHeadingsUnitIsNotGuessed() {
+    assertThat(explain(ADMIN, "::1,Acme Inc.\n::2,ACME INC\n::3,Acme 2").json().path("notes"))
+        .singleElement()
+        .asString()
+        .contains("Acme Inc.", "ACME INC", "look alike");
+    assertThat(put("prefix,label,LIMIT (MBPS)\n::1,a,5").text("detail")).contains("bits or bytes");
+    put("prefix,label,Limit（Mbps）\n::1,a,5");
+    assertThat(b.get(LIST).json().at("/columns/limit/a").asText()).isEqualTo("5 Mbps");
+  }
+
+  @Test
   void anExplanationCountsTheChangesAndSavesNothing() {
     assertThat(explain(ADMIN, FILE).text("action")).isEqualTo("add");
     assertThat(b.get(LIST).status()).isEqualTo(404);

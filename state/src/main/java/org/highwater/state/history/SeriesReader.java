@@ -229,11 +229,14 @@ public final class SeriesReader {
         count, gaps, Math.min(1, delta), keys.subList(0, Math.min(keys.size(), selection.top())));
   }
 
-  /** Every key that the codec has numbered was listed by some point. A selected one becomes key 0. */
+  /**
+   * Every key that the codec has numbered was listed by some point. A selected one becomes key 0.
+   */
   private void addPoint(KeyPercentiles ends, Selection selection) {
     int[] wanted = wanted(selection);
     boolean isAll = selection.key() == null;
-    ends.point(sum.unlistedUpper(), isAll ? codec.keyCount() : Math.max(ends.keys(), wanted.length));
+    ends.point(
+        sum.unlistedUpper(), isAll ? codec.keyCount() : Math.max(ends.keys(), wanted.length));
     for (int number : wanted) {
       ends.list(isAll ? number : 0, sum.lower(number), sum.upper(number));
     }

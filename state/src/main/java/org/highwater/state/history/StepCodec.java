@@ -21,8 +21,8 @@ import org.highwater.wire.codec.ByteSource;
  * texts in one sorted and compressed column, and then each key's lower end, width and estimate.
  *
  * <p>An instance reads steps, on one thread. It numbers keys from 0 as they first come.
- * Neighbouring steps mostly have the same keys, so it compares whole runs of a column with the last one, and
- * hashes only where they part.
+ * Neighbouring steps mostly have the same keys, so it compares whole runs of a column with the last
+ * one, and hashes only where they part.
  */
 public final class StepCodec {
   private static final int ZSTD_LEVEL = 3;
@@ -40,7 +40,10 @@ public final class StepCodec {
   private final List<String> texts = new ArrayList<>();
   private final Map<String, Integer> numbers = new HashMap<>();
 
-  /** The last column: compressed, plain, where each key begins and the last ends, and each key's number. */
+  /**
+   * The last column: compressed, plain, where each key begins and the last ends, and each key's
+   * number.
+   */
   private byte[] packed = {};
 
   private int packedLength;
@@ -100,7 +103,8 @@ public final class StepCodec {
   void read(ByteString step, Visitor visitor) {
     content = atLeast(content, step.size() + Long.BYTES);
     step.copyTo(content, 0);
-    for (ByteSource source = new ByteSource(content).reset(content, 0, step.size()); source.remaining() > 0; ) {
+    for (ByteSource source = new ByteSource(content).reset(content, 0, step.size());
+        source.remaining() > 0; ) {
       visitor.point(
           (int) source.varint(),
           source.varint(),
@@ -182,7 +186,12 @@ public final class StepCodec {
     int from = starts[last];
     int differsAt =
         Arrays.mismatch(
-            column, from, starts[columnNumbers.length], plain.array(), plain.position(), plain.position() + plain.remaining());
+            column,
+            from,
+            starts[columnNumbers.length],
+            plain.array(),
+            plain.position(),
+            plain.position() + plain.remaining());
     int end = last;
     while (end < columnNumbers.length && (differsAt < 0 || starts[end + 1] <= from + differsAt)) {
       end++;

@@ -33,8 +33,15 @@ class StepCodecTest {
       }
       PointSum sum = new PointSum();
       codec.read(StepCodec.write(List.of(new Point(0, 12, 0, 0, 0, keys))), sum);
-      assertThat(IntStream.of(sum.listed()).mapToObj(number -> List.of(codec.key(number), sum.estimate(number))).sorted(Comparator.comparing(Object::toString)))
-          .isEqualTo(keys.stream().map(key -> List.of(key.key(), key.lower())).sorted(Comparator.comparing(Object::toString)).toList());
+      assertThat(
+              IntStream.of(sum.listed())
+                  .mapToObj(number -> List.of(codec.key(number), sum.estimate(number)))
+                  .sorted(Comparator.comparing(Object::toString)))
+          .isEqualTo(
+              keys.stream()
+                  .map(key -> List.of(key.key(), key.lower()))
+                  .sorted(Comparator.comparing(Object::toString))
+                  .toList());
       assertThat(codec.keyCount()).isEqualTo(seen.size());
     }
   }

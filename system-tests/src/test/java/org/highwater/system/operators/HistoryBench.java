@@ -1,6 +1,5 @@
 package org.highwater.system.operators;
 
-import org.junit.jupiter.api.io.CleanupMode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.system.operators.Operator.A;
 import static org.highwater.system.operators.Operator.B;
@@ -48,6 +47,7 @@ import org.highwater.state.message.StepId;
 import org.highwater.state.message.StoredStep;
 import org.highwater.wire.disk.DurableFiles;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**

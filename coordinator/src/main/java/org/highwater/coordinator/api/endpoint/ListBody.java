@@ -33,7 +33,7 @@ import org.highwater.language.QueryText;
  *
  * @param unknownLabels the first few that have a value in some column, but no prefix. Those values
  *     are left out
- * @param notes a sentence for each column of a spreadsheet that is left out
+ * @param notes what the reader of a spreadsheet left out or found odd
  */
 record ListBody(PrefixList content, List<String> unknownLabels, List<String> notes) {
   private static final int UNKNOWN_LABELS_SHOWN = 20;
