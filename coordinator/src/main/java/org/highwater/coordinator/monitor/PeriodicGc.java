@@ -3,6 +3,7 @@ package org.highwater.coordinator.monitor;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -13,17 +14,22 @@ import org.highwater.wire.process.FatalErrors;
  * Starts a concurrent collection twice a minute, in mid-epoch. G1 gives memory back only after one,
  * and left to itself starts one only when the heap is nearly half full of garbage, which can take
  * an hour and can fall on an epoch's close. Its own periodic collection runs only in an idle
- * process.
+ * process. In the other epochs, that is when the {@link YoungGeneration} is collected if need be.
  */
 public final class PeriodicGc implements AutoCloseable {
   /** Chosen, not measured: memory follows the load within half a minute. */
-  private static final long EVERY_MS = 6L * Epochs.LENGTH_MS;
+  private static final int EVERY_EPOCHS = 6;
 
   /** The epoch's answers are out, and the next ones are far off. */
   private static final long AFTER_CLOSE_MS = 3_000;
 
+  private static final int EARLY_MS = 100;
+
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("periodic-gc", true));
+
+  private final Optional<YoungGeneration> young = YoungGeneration.ofG1();
+  private int epochs;
 
   /** Does nothing in a JVM where asking for a collection would stop the world. */
   public PeriodicGc() {
@@ -34,14 +40,19 @@ public final class PeriodicGc implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void scheduleNext() {
-    long late = Math.floorMod(System.currentTimeMillis() - AFTER_CLOSE_MS, Epochs.LENGTH_MS);
+    // The timer may also have fired a little early by this clock.
+    long sinceTurnMs = System.currentTimeMillis() - AFTER_CLOSE_MS + EARLY_MS;
+    long late = Math.floorMod(sinceTurnMs, Epochs.LENGTH_MS) - EARLY_MS;
     thread.schedule(
         FatalErrors.essential(
             () -> {
-              System.gc();
+              if (++epochs % EVERY_EPOCHS == 0) {
+                System.gc();
+              }
+              young.ifPresent(YoungGeneration::collectIfDue);
               scheduleNext();
             }),
-        EVERY_MS - late,
+        Epochs.LENGTH_MS - late,
         TimeUnit.MILLISECONDS);
   }
 
