@@ -102,8 +102,8 @@ final class DownstreamSender {
     earlyTuning = next;
   }
 
-  long confirmedPlanVersion(SwitchStatus status) {
-    return plan.confirmedVersion(status);
+  long confirmedPlanVersion(long baseVersion, long heldVersion) {
+    return plan.confirmedVersion(baseVersion, heldVersion);
   }
 
   /** Tells that the plan is the log's latest. */

@@ -64,6 +64,13 @@ public final class Ingest implements Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
   private static final int LOGGED_STRAGGLERS = 10;
   private static final int WITNESSES_PER_TICK = 3;
+
+  /**
+   * So many messages take 4 to 8 ms. A new query for 20,000 switches at once would hold up merges
+   * and heartbeats for as long as a coordinator may be silent.
+   */
+  private static final int SLICE = 384;
+
   private static final int DROP_SILENT_MS = 20_000;
   private static final String NOT_ENROLLED = "not_enrolled";
 
@@ -108,6 +115,8 @@ public final class Ingest implements Connection.Listener {
   private Delivery described = Delivery.NONE;
   private BitSet describedSwitches = new BitSet();
   private boolean mayHaveDeliveredMore;
+  private int spokenInSlice;
+  private boolean hasMoreToSay;
   private long loggedEpoch;
   private int lastWitness;
   private int wireVersion;
@@ -235,12 +244,20 @@ public final class Ingest implements Connection.Listener {
     }
     heldSeals.removeIf(this::release);
     credits.grant(table.sessions(), merging, cutoffMs, mesh.time().nowMs(), now);
-    table.lookAtDue(
-        schedule.takeChanges(now) ? Long.MAX_VALUE : now, session -> lookAt(session, now));
+    if (schedule.takeChanges(now)) {
+      table.lookAtAll();
+    }
+    speakToThoseDue(now);
     logStragglers(Epochs.at(mesh.time().nowMs() - cutoffMs) - 1);
     if (mesh.link().needsWitnesses()) {
       askWitnesses(now);
     }
+  }
+
+  private void speakToThoseDue(long now) {
+    spokenInSlice = 0;
+    hasMoreToSay =
+        table.lookAtDue(now, session -> lookAt(session, now), () -> spokenInSlice == SLICE);
   }
 
   private void askWitnesses(long now) {
@@ -254,7 +271,8 @@ public final class Ingest implements Connection.Listener {
   }
 
   /**
-   * Call it after each batch of messages, so that one acknowledgement answers a burst of frames.
+   * Call it after each batch of messages, so that one acknowledgement answers a burst of frames. It
+   * also sends the next slice of what the last tick left unsaid.
    */
   public void acknowledge() {
     for (SwitchSession session : toAcknowledge) {
@@ -263,6 +281,9 @@ public final class Ingest implements Connection.Listener {
       }
     }
     toAcknowledge.clear();
+    if (hasMoreToSay) {
+      speakToThoseDue(clock.monotonicMs());
+    }
   }
 
   /** Returns when the session needs another look. */
@@ -271,6 +292,7 @@ public final class Ingest implements Connection.Listener {
       session.connection.close();
     } else if (schedule.isDue(session, now)) {
       downstream.speak(session, now);
+      spokenInSlice++;
     }
     return schedule.earliestDueMs(session);
   }
@@ -378,22 +400,16 @@ public final class Ingest implements Connection.Listener {
   /** A few slow switches are sent each change like the others, but no request waits for them. */
   private Delivery confirmed(long now) {
     BitSet notAwaited = slow.fewSlowAt(mesh.time().nowMs(), catalog);
-    Delivery least = new Delivery(catalog.plan().version(), catalog.plan().version());
-    for (SwitchSession session : table.sessions()) {
-      SwitchStatus status = session.status;
-      if (status != null
-          && status.getHome()
-          && session.isHeard(now)
-          && !notAwaited.get(session.device)) {
-        long planVersion = downstream.confirmedPlanVersion(status);
-        long listsVersion =
-            status.getListsWantedList().stream()
-                .mapToLong(wanted -> wanted.getId() - 1)
-                .reduce(planVersion, Math::min);
-        least = delivery.least(least, planVersion, listsVersion);
-      }
-    }
-    return least;
+    Delivery[] least = {new Delivery(catalog.plan().version(), catalog.plan().version())};
+    table.readConfirmations(
+        now,
+        (device, baseVersion, heldVersion, listsVersion) -> {
+          if (!notAwaited.get(device)) {
+            long planVersion = downstream.confirmedPlanVersion(baseVersion, heldVersion);
+            least[0] = delivery.least(least[0], planVersion, Math.min(planVersion, listsVersion));
+          }
+        });
+    return least[0];
   }
 
   /** Switches whose home this is, and those of them that are worth waiting for. */

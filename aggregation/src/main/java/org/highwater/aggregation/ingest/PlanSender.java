@@ -16,7 +16,6 @@ import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.codec.PlanCompression;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.PlanUpdate;
-import org.highwater.wire.message.SwitchStatus;
 
 /** Brings each switch's plan up to date, and tells it for which epochs that plan is whole. */
 final class PlanSender {
@@ -98,11 +97,11 @@ final class PlanSender {
   }
 
   /** The version that a switch has, or the present one if it lacks nothing that was added. */
-  long confirmedVersion(SwitchStatus status) {
-    if (status.getPlanBaseVersion() != plan.baseVersion()) {
-      return Math.min(status.getPlanVersion(), plan.baseVersion() - 1);
+  long confirmedVersion(long baseVersion, long heldVersion) {
+    if (baseVersion != plan.baseVersion()) {
+      return Math.min(heldVersion, plan.baseVersion() - 1);
     }
-    return status.getPlanVersion() >= lastAddedVersion ? plan.version() : status.getPlanVersion();
+    return heldVersion >= lastAddedVersion ? plan.version() : heldVersion;
   }
 
   /** How long it is until the watermark moves on. */

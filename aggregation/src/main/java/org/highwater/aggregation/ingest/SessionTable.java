@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.highwater.core.time.TimeBudget;
@@ -29,12 +30,25 @@ final class SessionTable {
 
   private static final int OLDEST_UNDELIVERED_EPOCH = 6;
   private static final int IS_SLOW_AT_HOME = 7;
-  private static final int COLUMNS = 8;
+  private static final int PLAN_BASE_VERSION = 8;
+
+  /** The last version of which it lacks no prefix list; Long.MAX_VALUE if it lacks none. */
+  private static final int LISTS_VERSION = 9;
+
+  private static final int COLUMNS = 10;
+
+  /** Takes what a switch has confirmed. */
+  interface Confirmations {
+    void add(int device, long baseVersion, long planVersion, long listsVersion);
+  }
 
   /** Each at its {@link SwitchSession#place}. */
   private final List<SwitchSession> sessions = new ArrayList<>();
 
   private long[] rows = {};
+
+  /** Where the last pass of {@link #lookAtDue} stopped; 0 if it reached the end. */
+  private int nextToLookAt;
 
   /** Not a copy. */
   List<SwitchSession> sessions() {
@@ -70,6 +84,12 @@ final class SessionTable {
       rows[row + UNIX_LESS_MONOTONIC_MS] = session.unixLessMonotonicMs;
       rows[row + IS_SLOW_AT_HOME] = status.getHome() && status.getIsSlow() ? 1 : 0;
       rows[row + PLAN_AT_HOME] = status.getHome() ? Math.max(0, status.getPlanVersion()) : -1;
+      rows[row + PLAN_BASE_VERSION] = status.getPlanBaseVersion();
+      long listsVersion = Long.MAX_VALUE;
+      for (int i = 0; i < status.getListsWantedCount(); i++) {
+        listsVersion = Math.min(listsVersion, status.getListsWanted(i).getId() - 1);
+      }
+      rows[row + LISTS_VERSION] = listsVersion;
     }
   }
 
@@ -82,15 +102,49 @@ final class SessionTable {
     rows[session.place * COLUMNS + LOOK_AT_MS] = Long.MIN_VALUE;
   }
 
+  void lookAtAll() {
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      rows[row + LOOK_AT_MS] = Long.MIN_VALUE;
+    }
+  }
+
   /**
-   * Looks at the sessions that need it by this time.
+   * Looks at the sessions that need it by now, from where the last call stopped and once round.
    *
    * @param look returns when the session needs another
+   * @param mustStop is asked before each look
+   * @return whether it had to stop
    */
-  void lookAtDue(long byMs, ToLongFunction<SwitchSession> look) {
-    for (int place = 0; place < sessions.size(); place++) {
-      if (byMs >= rows[place * COLUMNS + LOOK_AT_MS]) {
+  boolean lookAtDue(long now, ToLongFunction<SwitchSession> look, BooleanSupplier mustStop) {
+    int first = nextToLookAt < sessions.size() ? nextToLookAt : 0;
+    nextToLookAt = 0;
+    return lookAtDue(first, sessions.size(), now, look, mustStop)
+        || lookAtDue(0, first, now, look, mustStop);
+  }
+
+  private boolean lookAtDue(
+      int from, int to, long now, ToLongFunction<SwitchSession> look, BooleanSupplier mustStop) {
+    for (int place = from; place < Math.min(to, sessions.size()); place++) {
+      if (now >= rows[place * COLUMNS + LOOK_AT_MS]) {
+        if (mustStop.getAsBoolean()) {
+          nextToLookAt = place;
+          return true;
+        }
         rows[place * COLUMNS + LOOK_AT_MS] = look.applyAsLong(sessions.get(place));
+      }
+    }
+    return false;
+  }
+
+  /** Of the switches that are heard, and have their home here. */
+  void readConfirmations(long now, Confirmations to) {
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      if (now < rows[row + HEARD_UNTIL_MS] && rows[row + PLAN_AT_HOME] >= 0) {
+        to.add(
+            (int) rows[row + DEVICE],
+            rows[row + PLAN_BASE_VERSION],
+            rows[row + PLAN_AT_HOME],
+            rows[row + LISTS_VERSION]);
       }
     }
   }
