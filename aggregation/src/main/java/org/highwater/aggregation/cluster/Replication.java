@@ -62,6 +62,7 @@ final class Replication {
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
   private long lastNumber;
+  private long seenDrops;
 
   /** What the peer allows, and what is left of it. A frame may overdraw that. */
   private long bytesPerSecond = CopyRate.UNLIMITED;
@@ -145,7 +146,10 @@ final class Replication {
   }
 
   private void forgetDropped(ReportStore store) {
-    cursors.keySet().removeIf(reports -> store.epochs().get(reports.epoch()) != reports);
+    if (seenDrops != store.drops()) {
+      seenDrops = store.drops();
+      cursors.keySet().removeIf(reports -> store.epochs().get(reports.epoch()) != reports);
+    }
   }
 
   /** What is in a socket cannot be held back, so under a limit little may be there. */

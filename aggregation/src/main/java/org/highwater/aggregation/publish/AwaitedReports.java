@@ -55,7 +55,7 @@ public final class AwaitedReports {
     BitSet inService = (BitSet) heard.clone();
     Map<Long, Answered> answered = new HashMap<>();
     for (long epoch : epochs) {
-      List<PlannedQuery> active = catalog.plan().activeIn(epoch);
+      List<PlannedQuery> active = catalog.plan().entriesIn(epoch).toList();
       Answered switches = active.isEmpty() ? null : answered(active, epoch, catalog);
       if (switches != null) {
         answered.put(epoch, switches);

@@ -81,8 +81,7 @@ public final class EpochWatermark {
     firstOpenEpoch = first;
     long lastClosed = currentEpoch - 1;
     boolean answered =
-        catalog.plan().activeIn(lastClosed).stream()
-            .noneMatch(query -> lacks(log, query, lastClosed));
+        catalog.plan().entriesIn(lastClosed).noneMatch(query -> lacks(log, query, lastClosed));
     answeredLastEpoch = answered ? lastClosed : Long.MIN_VALUE;
     refreshedEpoch = currentEpoch;
     windowStart = Math.min(finishedBelow, first);
@@ -137,7 +136,7 @@ public final class EpochWatermark {
   public BitSet contributors(Catalog catalog, long epoch) {
     BitSet switches = new BitSet();
     DeviceSet last = null;
-    for (PlannedQuery query : catalog.plan().activeIn(epoch)) {
+    for (PlannedQuery query : catalog.plan().entriesIn(epoch).toList()) {
       AnswerLog.Published latest = log.latest(query.number(), epoch);
       if (latest != null && !latest.contributors().equals(last)) {
         last = latest.contributors();

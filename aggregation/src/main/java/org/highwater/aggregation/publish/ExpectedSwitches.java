@@ -76,7 +76,7 @@ public final class ExpectedSwitches {
 
   /** Whether many of these have not even delivered the epoch before. */
   boolean areManyAnEpochBehind(BitSet awaited, long epoch, Catalog catalog) {
-    if (catalog.plan().activeIn(epoch - 1).isEmpty()) {
+    if (catalog.plan().entriesIn(epoch - 1).findAny().isEmpty()) {
       return false;
     }
     // An epoch whose answers have every switch is no longer held, so both sources are needed.

@@ -130,14 +130,18 @@ public final class LastResort {
         || (state instanceof Watching && sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS)) {
       return;
     }
-    List<PlannedQuery> lacking =
-        catalog.plan().activeIn(epoch).stream()
-            .filter(query -> EpochWatermark.lacks(host.log(), query, epoch))
-            .toList();
+    Predicate<PlannedQuery> lacks = query -> EpochWatermark.lacks(host.log(), query, epoch);
     // Once the deadline has passed, only an overload is a reason not to wait for a whole answer.
-    if (lacking.isEmpty() || (sinceCloseMs >= Epochs.DEADLINE_MS && !overloaded)) {
+    if (catalog.plan().entriesIn(epoch).noneMatch(lacks)
+        || (sinceCloseMs >= Epochs.DEADLINE_MS && !overloaded)) {
       moveTo(new Done());
-    } else if (state instanceof Watching && !locations.isLarge(epoch, mesh.view().members())) {
+      return;
+    }
+    if (state instanceof Watching && locations.isLarge(epoch, mesh.view().members())) {
+      return;
+    }
+    List<PlannedQuery> lacking = catalog.plan().activeIn(epoch).stream().filter(lacks).toList();
+    if (state instanceof Watching) {
       long maxBytes = TimeBudget.soloMergeBytes(host.workers().threads());
       SoloMerge solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
       moveTo(new Preparing(solo, now, new HashSet<>(), merges.hasProvisionalAnswers(epoch)));

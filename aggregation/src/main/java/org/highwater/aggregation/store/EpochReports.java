@@ -65,7 +65,8 @@ public final class EpochReports {
    * @param fromSwitch false for a spare copy
    */
   public Outcome add(int device, long incarnation, byte[] message, boolean fromSwitch) {
-    return add(device, incarnation, 0, FrameHead.read(message), message, fromSwitch);
+    return add(
+        device, incarnation, 0, FrameHead.read(message), ByteBuffer.wrap(message), fromSwitch);
   }
 
   Outcome add(
@@ -73,8 +74,9 @@ public final class EpochReports {
       long incarnation,
       long certificate,
       FrameHead head,
-      byte[] message,
+      ByteBuffer message,
       boolean fromSwitch) {
+    int length = message.remaining();
     Contribution from = contributionFor(device, incarnation);
     if (from == null || bytesByDevice.get(device) > MAX_SWITCH_BYTES) {
       return Outcome.NO_ROOM;
@@ -82,7 +84,7 @@ public final class EpochReports {
     if (!from.lacks(head)) {
       return Outcome.REPEATED;
     }
-    if (chunk.capacity() - chunkUsed < message.length) {
+    if (chunk.capacity() - chunkUsed < length) {
       ByteBuffer next = arena.take();
       if (next == null) {
         return Outcome.NO_ROOM;
@@ -90,11 +92,11 @@ public final class EpochReports {
       chunk = next;
       chunkUsed = 0;
     }
-    chunk.put(chunkUsed, message);
-    StoredFrame frame = new StoredFrame(from, certificate, chunk, chunkUsed, message.length);
-    chunkUsed += message.length;
-    bytes += message.length;
-    bytesByDevice.addTo(device, message.length);
+    chunk.put(chunkUsed, message, message.position(), length);
+    StoredFrame frame = new StoredFrame(from, certificate, chunk, chunkUsed, length);
+    chunkUsed += length;
+    bytes += length;
+    bytesByDevice.addTo(device, length);
     boolean hadWhole = whole.get(device);
     from.add(head, frame);
     if (!hadWhole && from.isWhole()) {
@@ -104,7 +106,7 @@ public final class EpochReports {
     }
     if (own.get(device)) {
       framesToDecode.add(frame);
-      ownBytes += message.length;
+      ownBytes += length;
     }
     if (fromSwitch) {
       takeOver(device);

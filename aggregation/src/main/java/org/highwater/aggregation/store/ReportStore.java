@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -42,6 +43,8 @@ public final class ReportStore {
   private LongFunction<BitSet> spared = epoch -> new BitSet();
   private long firstEpoch = Long.MAX_VALUE;
   private long oldestArrival = Long.MAX_VALUE;
+
+  private long drops;
 
   /** What its epochs take of the pool. */
   private long frameBytes;
@@ -81,6 +84,12 @@ public final class ReportStore {
    */
   public Outcome add(
       int device, long incarnation, long certificate, byte[] message, boolean fromSwitch) {
+    return add(device, incarnation, certificate, ByteBuffer.wrap(message), fromSwitch);
+  }
+
+  /** The same, for the rest of a buffer that has an array. */
+  public Outcome add(
+      int device, long incarnation, long certificate, ByteBuffer message, boolean fromSwitch) {
     FrameHead head = FrameHead.read(message);
     long epoch = head.epoch();
     Outcome outcome = Outcome.OUT_OF_WINDOW;
@@ -163,7 +172,13 @@ public final class ReportStore {
     if (dropped != null) {
       frameBytes -= dropped.arena().bytes();
       dropped.arena().release();
+      drops++;
     }
+  }
+
+  /** How many epochs have left {@link #epochs}. */
+  public long drops() {
+    return drops;
   }
 
   /**

@@ -49,11 +49,15 @@ public final class ReportFuzzer {
     refusable(() -> PlanCodec.decode(ByteString.copyFrom(input)));
     refusable(
         () -> VolumeList.read(ByteString.copyFrom(input), (id, a, b) -> require(id >= 0, "id")));
-    refusable(() -> readBlocks(Frame.fromSwitch(ReplicatedFrame.read(input).frame())));
+    refusable(
+        () ->
+            readBlocks(
+                Frame.fromSwitch(
+                    input, ReplicatedFrame.read(input).frame().position(), input.length)));
     refusable(() -> readBlocks(Frame.fromSwitch(input)));
     ReplicatedFrame copy =
         ReplicatedFrame.read(ReplicatedFrame.write(FuzzTargets.HOSTILE, 1, 1, 1, input));
-    require(Arrays.equals(copy.frame(), input), "a spare copy differs");
+    require(copy.frame().equals(ByteBuffer.wrap(input)), "a spare copy differs");
   }
 
   private static void readBlocks(Frame frame) {

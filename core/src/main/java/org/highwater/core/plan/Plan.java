@@ -146,10 +146,15 @@ public record Plan(
 
   /** Each {@linkplain #atLeastThreshold at its least threshold} in that epoch. */
   public List<PlannedQuery> activeIn(long epoch) {
-    return queries.stream()
-        .filter(query -> query.isActiveIn(epoch))
-        .map(query -> atLeastThreshold(query, epoch))
-        .toList();
+    return entriesIn(epoch).map(query -> atLeastThreshold(query, epoch)).toList();
+  }
+
+  /**
+   * The same entries as they are saved, for a caller that needs no threshold. It reads none of
+   * their queries, which would be two more cache misses for each.
+   */
+  public Stream<PlannedQuery> entriesIn(long epoch) {
+    return queries.stream().filter(query -> query.isActiveIn(epoch));
   }
 
   /** The entry with its query at its least threshold. */

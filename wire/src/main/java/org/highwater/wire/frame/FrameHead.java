@@ -1,5 +1,6 @@
 package org.highwater.wire.frame;
 
+import java.nio.ByteBuffer;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.ByteSource;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,13 @@ public record FrameHead(long epoch, int sequence, @Nullable EpochTrailer seal) {
 
   public static FrameHead read(byte[] message) {
     return read(new ByteSource(message));
+  }
+
+  /** From the rest of a buffer that has an array. The buffer does not move. */
+  public static FrameHead read(ByteBuffer message) {
+    byte[] bytes = message.array();
+    int from = message.arrayOffset() + message.position();
+    return read(new ByteSource(bytes).reset(bytes, from, from + message.remaining()));
   }
 
   static FrameHead read(ByteSource source) {

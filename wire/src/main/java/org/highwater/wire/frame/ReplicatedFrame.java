@@ -1,7 +1,6 @@
 package org.highwater.wire.frame;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSink;
@@ -18,13 +17,10 @@ import org.highwater.wire.codec.Messages;
  *
  * @param certificate the lowest 64 bits of the serial number with which the switch sent it
  * @param number rises with each copy for that peer, which acknowledges the last that it has
+ * @param frame a view of the message that it was read from
  */
 public record ReplicatedFrame(
-    int device,
-    long incarnation,
-    long certificate,
-    long number,
-    @SuppressWarnings("ArrayRecordComponent") byte[] frame) {
+    int device, long incarnation, long certificate, long number, ByteBuffer frame) {
   public static byte[] write(
       int device, long incarnation, long certificate, long number, byte[] frame) {
     byte[] head = head(device, incarnation, certificate, number);
@@ -52,6 +48,6 @@ public record ReplicatedFrame(
         incarnation,
         certificate,
         number,
-        Arrays.copyOfRange(message, source.position(), message.length));
+        ByteBuffer.wrap(message, source.position(), source.remaining()));
   }
 }

@@ -3,6 +3,7 @@ package org.highwater.wire.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -154,8 +155,8 @@ class FrameTest {
     assertThat(
             ReplicatedFrame.read(
                 ReplicatedFrame.write(device, incarnation, certificate, number, frame)))
-        .usingRecursiveComparison()
-        .isEqualTo(new ReplicatedFrame(device, incarnation, certificate, number, frame));
+        .isEqualTo(
+            new ReplicatedFrame(device, incarnation, certificate, number, ByteBuffer.wrap(frame)));
   }
 
   /**
