@@ -42,7 +42,7 @@ public final class PeriodicGc implements AutoCloseable {
   private void scheduleNext() {
     // The timer may also have fired a little early by this clock.
     long sinceTurnMs = System.currentTimeMillis() - AFTER_CLOSE_MS + EARLY_MS;
-    long late = Math.floorMod(sinceTurnMs, Epochs.LENGTH_MS) - EARLY_MS;
+    int lateMs = Math.floorMod(sinceTurnMs, Epochs.LENGTH_MS) - EARLY_MS;
     thread.schedule(
         FatalErrors.essential(
             () -> {
@@ -52,7 +52,7 @@ public final class PeriodicGc implements AutoCloseable {
               young.ifPresent(YoungGeneration::collectIfDue);
               scheduleNext();
             }),
-        Epochs.LENGTH_MS - late,
+        (long) Epochs.LENGTH_MS - lateMs,
         TimeUnit.MILLISECONDS);
   }
 
