@@ -628,6 +628,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Q-1403](Q-1403-statistics-were-not-waited-for.md). A request did not wait for the statistics that it was meant to wait for
 - [Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md). A request just after the close can miss a flood that no switch noticed
 - [Q-1405](Q-1405-statistics-that-had-come-were-not-used.md). A request did not use statistics that had already come
+- [Q-1701](Q-1701-offer-at-the-edge-of-the-links.md). An offered threshold was refused a moment later
 - [Y-1](Y-1-ready-before-its-history.md). A coordinator was ready before it had copied its history
 - [PF-1903](PF-1903-the-lead-goes-back-and-forth-in-an-excluded-site.md). Two coordinators of an excluded site pass the lead back and forth
 - [Y-2](Y-2-overview-without-series.md). An overview that was turned on before series existed showed nothing

@@ -16,6 +16,11 @@ public final class ThresholdEnvelope {
 
   private ThresholdEnvelope() {}
 
+  /** No traffic of so many switches reaches a higher absolute threshold, whatever its shape. */
+  public static double mostOfAllLinks(Query query, int switches) {
+    return LINK_PACKETS * Envelope.smallestPacket(query) * switches * query.windowEpochs();
+  }
+
   /**
    * The envelope, raised to the threshold with its headroom. It keeps the shape of today's traffic,
    * at which it is priced. It stays as it is if the busiest switch's link could not carry its part.

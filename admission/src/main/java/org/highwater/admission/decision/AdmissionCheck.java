@@ -186,6 +186,10 @@ final class AdmissionCheck {
     free = new FreeCapacity(standing, limits, query.measure().isDistinct(), added);
   }
 
+  int switches() {
+    return standing.plan.switches();
+  }
+
   /** The cheapest, but one that is ok from its first epoch on may cost a little more. */
   private Envelope bestOf(List<Envelope> divisions, int[] places) {
     return divisions.size() == 1

@@ -8,6 +8,7 @@ import java.util.OptionalDouble;
 import java.util.function.DoubleFunction;
 import java.util.stream.IntStream;
 import org.highwater.admission.Shortage;
+import org.highwater.admission.cost.ThresholdEnvelope;
 import org.highwater.admission.decision.DeviceExclusion.Narrowed;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
@@ -143,13 +144,33 @@ final class CounterOffers {
 
   private OptionalDouble threshold() {
     double lowest = query.threshold().value();
+    return switch (query.threshold()) {
+      case Threshold.Absolute _ -> absoluteThreshold(Math.max(lowest, 1));
+      case Threshold.Share _ ->
+          least(
+              RoundNumbers.between(lowest, RoundNumbers.LARGEST_SHARE),
+              query::withThresholdRaisedTo);
+    };
+  }
+
+  /**
+   * A threshold that the links cannot reach in today's shape of traffic is cheap, and the next
+   * sample's shape may make it the dearest of all. So such an offer is beyond them in any shape.
+   */
+  private OptionalDouble absoluteThreshold(double lowest) {
+    OptionalDouble nearest = absoluteAbove(lowest);
+    double most = ThresholdEnvelope.mostOfAllLinks(query, refused.switches());
+    double value = nearest.orElse(0);
+    if (value <= ThresholdEnvelope.mostOfAllLinks(query, 1) || value > most) {
+      return nearest;
+    }
+    double total = refused.loosened(query.withThresholdRaisedTo(value)).envelope.total();
+    return total > 0 && total * query.windowEpochs() < value ? absoluteAbove(most) : nearest;
+  }
+
+  private OptionalDouble absoluteAbove(double lowest) {
     return least(
-        switch (query.threshold()) {
-          case Threshold.Absolute _ ->
-              RoundNumbers.between(Math.max(lowest, 1), RoundNumbers.LARGEST_ABSOLUTE);
-          case Threshold.Share _ -> RoundNumbers.between(lowest, RoundNumbers.LARGEST_SHARE);
-        },
-        query::withThresholdRaisedTo);
+        RoundNumbers.between(lowest, RoundNumbers.LARGEST_ABSOLUTE), query::withThresholdRaisedTo);
   }
 
   private OptionalDouble least(List<Double> candidates, DoubleFunction<Query> loosened) {

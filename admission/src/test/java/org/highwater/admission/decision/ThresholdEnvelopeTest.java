@@ -42,4 +42,18 @@ class ThresholdEnvelopeTest {
     assertThat(envelope.total()).isEqualTo(2.0 * TestNetwork.SWITCHES * 20_000_000);
     assertThat(envelope.isBelowThreshold(query)).isTrue();
   }
+
+  @Test
+  void anOfferBeyondTheLinksStillFitsWhenTheTrafficEvensOut() {
+    TestNetwork uneven = new TestNetwork();
+    uneven.carry(device -> uneven.stats(device, device == 0 ? 200_000 : 2_000, 0, 1));
+    Query greedy =
+        QueryText.parse("SELECT src_ip HAVING COUNT(DISTINCT dst_ip, dst_port) > 20 WITHIN 0.1%");
+    double offered = ((Verdict.Refused) uneven.assess(greedy)).offers().threshold().orElseThrow();
+
+    uneven.carry(2_000);
+
+    assertThat(uneven.assess(greedy.withThresholdRaisedTo(offered)))
+        .isInstanceOf(Verdict.Admitted.class);
+  }
 }
