@@ -47,7 +47,7 @@ It took 66 core-hours. No answer was wrong or missing. **The calm wait was 1,739
 The coordinators mostly waited, for two things:
 
 - **One slow machine.** The third site's only coordinator lost 47% of its time to its host, and was last in 11 to 16 of the 19 epochs, by phase. From a switch's seal to its reading took 248 ms there at the median, and 14 to 37 ms at the others.
-  It left the view three times, and its site's switches went back and forth, so it had between 94 and 1,266 of them.
+  Its link was also paced from the fourth of those epochs on, which we cannot tell apart from the stolen time. It left the view three times, and its site's switches went back and forth, so it had between 94 and 1,266 of them.
 - **Messages between sites.** A coordinator sent its peers 158 MB an epoch for 113 MB of reports, of which only 5 MB were the merge's. So every report was copied, although every answer was whole. One trip of sketches or counts took up to 800 ms.
 
 Churn also costs what no recorded run had shown: five queries are new in each epoch, have no guessed sketch, and so make every merge take two more trips.
@@ -61,6 +61,6 @@ Churn also costs what no recorded run had shown: five queries are new in each ep
 | the leader and another killed in it, and the five after | 2,561; **5,113** | **1,725, 8, 1, 1,** 1,172 and 2,267 |
 
 - **In the storm, seals were made late, and not only read late.** Nine tenths were made by 37 ms, but the last took 20 s. The machines of those switches were 99% busy or withheld, so the generators had fallen behind too. Every epoch then waited for its cutoff, at 1,750 ms.
-- **After the kills, each site had one coordinator left, so all copies crossed sites.** The links were paced, the switches were held back for the sake of those copies, and three answers had almost no switch. The election also took 2.5 s.
+- **After the kills, the coordinators [paced healthy links](false-pacing.md) to a tenth of their rate,** and three answers had almost no switch. The election also took 2.5 s.
 - A switch that is cut off has no tuning and does more work. The lost site's machines fell up to 29 s behind, which is why its switches were missing after the return.
 - A submission took 1.4 s at the median and 9.5 s at the p99, over the whole run with its faults.

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Set;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How many bytes a coordinator's link can take in without a standing queue, so that heartbeats and
@@ -19,7 +21,12 @@ import org.highwater.core.time.TimeBudget;
  * making, and is taken for the path's own. journal/deadline.md has the measurements.
  */
 public final class InboundLink {
-  /** A link is first taken for full after so long, and one that is paced after the shorter time. */
+  private static final Logger LOG = LoggerFactory.getLogger(InboundLink.class);
+
+  /**
+   * A link is first taken for full, or for narrower than it was, after so long. The shorter time
+   * serves only where it was full before, or each moment of delay would lower the rate further.
+   */
   private static final int FIRST_STANDING_MS = 240;
 
   private static final int STANDING_MS = 80;
@@ -47,8 +54,14 @@ public final class InboundLink {
   /** A queue that stands so long is more than a burst, or than pacing would let stand. */
   private static final int HOPELESS_STANDING_MS = 400;
 
-  /** So many different switches in a row must be prompt to show that no queue stands. */
+  /** So many different switches must be prompt to show that no queue stands. */
   private static final int WITNESSES = 4;
+
+  /**
+   * Among at most so many delayed messages. A queue delays all, so a quarter that are prompt refute
+   * it, and in a storm the rest may be late for reasons of their own. Chosen by judgement.
+   */
+  private static final int MOST_DELAYED = 3 * WITNESSES;
 
   private final Set<QueueDelay> witnesses = new HashSet<>();
   private final long narrowBytesPerSecond;
@@ -73,6 +86,7 @@ public final class InboundLink {
   private long copingMs;
   private long queuedMs = Long.MIN_VALUE / 2;
   private long firstWitnessMs;
+  private int delayedAmongWitnesses;
   private long switchesPromptMs = Long.MIN_VALUE / 2;
   private boolean needsWitnesses;
   private boolean tooNarrow;
@@ -94,9 +108,12 @@ public final class InboundLink {
   /** Takes a switch's message that says when it was sent. */
   public void onDated(QueueDelay ofSwitch, long sentMs, long now) {
     if (!ofSwitch.isPrompt(sentMs, now)) {
-      witnesses.clear();
+      if (++delayedAmongWitnesses > MOST_DELAYED) {
+        witnesses.clear();
+      }
     } else if (witnesses.add(ofSwitch) && witnesses.size() == 1) {
       firstWitnessMs = now;
+      delayedAmongWitnesses = 0;
     } else if (witnesses.size() == WITNESSES) {
       switchesPromptMs = firstWitnessMs;
       witnesses.clear();
@@ -126,14 +143,17 @@ public final class InboundLink {
     tooNarrow =
         (overwhelmed || stands(peers, now - HOPELESS_STANDING_MS))
             && Math.max(arriving, isPaced() ? bytesPerSecond() : 0) < narrowBytesPerSecond;
+    boolean isAtKnownRate = isPaced() && arriving > DECREASE * fullBytesPerSecond;
     if (draining) {
       drain(peers, arriving, now);
-    } else if (stands(peers, now - (isPaced() ? STANDING_MS : FIRST_STANDING_MS))
+    } else if (stands(peers, now - (isAtKnownRate ? STANDING_MS : FIRST_STANDING_MS))
         && arriving >= MIN_BYTES_PER_SECOND
         // Copies yield first. They may also be queued at their senders, and not here.
         && 4 * copies.perSecond(now) < arriving
         && (!isPaced() || 2 * arriving > fullBytesPerSecond || isShort)) {
-      timesFull++;
+      if (timesFull++ == 0) {
+        LOG.info("This node's link is full at {} bytes a second, so switches are paced", arriving);
+      }
       draining = true;
       drainingPeak = arriving;
       arrivingMs = now;

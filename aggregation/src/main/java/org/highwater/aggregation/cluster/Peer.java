@@ -273,8 +273,10 @@ final class Peer implements Connection.Listener {
   /**
    * Returns whether the peer has restarted since its last heartbeat. One whose monotonic clock has
    * gone back was put back with its machine, and has lost as much.
+   *
+   * @param waitedMs for this thread, which is no queue on the link
    */
-  boolean onHeartbeat(PeerHeartbeat heartbeat, long ownIncarnation, long now) {
+  boolean onHeartbeat(PeerHeartbeat heartbeat, long ownIncarnation, int waitedMs, long now) {
     boolean restarted =
         incarnation != 0
             && (heartbeat.getIncarnation() != incarnation
@@ -283,7 +285,7 @@ final class Peer implements Connection.Listener {
     heardSentMs = heartbeat.getLinks(0).getSentMs();
     heardMs = now;
     delay = restarted ? new QueueDelay() : delay;
-    delay.onHeartbeat(heardSentMs, now);
+    delay.onHeartbeat(heardSentMs + waitedMs, now);
     replication.limitTo(
         heartbeat.hasCopyBytesPerSecond() ? heartbeat.getCopyBytesPerSecond() : CopyRate.UNLIMITED);
     // If this node was put back, the peer may still be acknowledging the life that was undone.

@@ -620,12 +620,12 @@ public final class PeerMesh implements Connection.Listener {
         peer.statsNumber = parsed.getNumber();
         listener.onStats(parsed.getStats().getStatsList());
       } else {
-        onHeartbeat(peer, peer.news.complete(parsed.getHeartbeat()));
+        onHeartbeat(peer, peer.news.complete(parsed.getHeartbeat()), connection.waitedMs());
       }
     }
   }
 
-  private void onHeartbeat(Peer peer, PeerHeartbeat heartbeat) {
+  private void onHeartbeat(Peer peer, PeerHeartbeat heartbeat, int waitedMs) {
     if (heartbeat.getLinksCount() == 0) {
       throw new BadFrameException("a heartbeat without its sender's links");
     }
@@ -633,7 +633,7 @@ public final class PeerMesh implements Connection.Listener {
     disks.hear(peer.member.name(), heartbeat);
     roundTrips.hear(peer.member.name(), heartbeat);
     time.hear(peer.member.name(), heartbeat);
-    if (peer.onHeartbeat(heartbeat, incarnation, now)) {
+    if (peer.onHeartbeat(heartbeat, incarnation, waitedMs, now)) {
       peer.replication.sendAllAgain(store, firstOpenEpoch);
       listener.onRestart(peer.member.name());
     }

@@ -260,6 +260,11 @@ public final class Ingest implements Connection.Listener {
         table.lookAtDue(now, session -> lookAt(session, now), () -> spokenInSlice == SLICE);
   }
 
+  /** A wait for this thread is no queue on the link. */
+  private void onDated(SwitchSession session, long sentMs) {
+    mesh.link().onDated(session.delay, sentMs + session.connection.waitedMs(), session.heardMs);
+  }
+
   private void askWitnesses(long now) {
     List<SwitchSession> all = table.sessions();
     for (int asked = 0; asked < Math.min(WITNESSES_PER_TICK, all.size()); asked++) {
@@ -635,7 +640,7 @@ public final class Ingest implements Connection.Listener {
     }
     if (message.hasCreditRequest()) {
       session.request = message.getCreditRequest();
-      mesh.link().onDated(session.delay, session.request.getUnixMs(), session.heardMs);
+      onDated(session, session.request.getUnixMs());
     }
     if (message.hasEarly()) {
       earlyReports.accept(message.getEarly().toBuilder().setDevice(session.device).build());
@@ -702,7 +707,7 @@ public final class Ingest implements Connection.Listener {
       due.adopt(session.device);
     }
     table.lookAtOnce(session);
-    mesh.link().onDated(session.delay, status.getUnixMs(), session.heardMs);
+    onDated(session, status.getUnixMs());
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.time().nowMs();
     session.noteLag(status.getBehindMs() - session.clockOffsetMs, budget.cutoffMs());

@@ -82,6 +82,25 @@ class InboundLinkTest {
     assertThat(isPacedBesideSwitchesDelayedBy(0, 0, 0, 55)).isTrue();
   }
 
+  @Test
+  void switchesThatAreLateForTheirOwnReasonsDoNotHideThePromptOnes() {
+    assertThat(isPacedBesideSwitchesDelayedBy(0, 55, 55, 0, 55, 55, 0, 55, 55, 0, 55)).isFalse();
+  }
+
+  @Test
+  void briefDelaysBelowTheKnownRateDoNotLowerIt() {
+    run(1_000, 1_000, 5, 5);
+    run(600, 1_000, 60, 60);
+    for (int i = 0; i < 10; i++) {
+      int grantedPerMs = (int) (0.8 * link.bytesPerSecond() / 1_000);
+      run(400, grantedPerMs, 5, 5);
+      run(160, grantedPerMs, 60, 60);
+    }
+    run(400, 500, 5, 5);
+
+    assertThat(link.bytesPerSecond()).isGreaterThan(800_000L);
+  }
+
   private boolean isPacedBesideSwitchesDelayedBy(int... delaysMs) {
     List<QueueDelay> switches = Stream.generate(QueueDelay::new).limit(delaysMs.length).toList();
     for (int round = 0; round < 50; round++) {

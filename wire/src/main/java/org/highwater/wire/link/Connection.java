@@ -65,6 +65,11 @@ public interface Connection {
     return OptionalInt.empty();
   }
 
+  /** How long the message that the listener is now given has waited for the listener's thread. */
+  default int waitedMs() {
+    return 0;
+  }
+
   /** The newest {@link WireVersion} that both ends speak. */
   default int wireVersion() {
     return WireVersion.newest();

@@ -79,6 +79,10 @@ public final class TlsConnection extends SimpleChannelInboundHandler<byte[]> imp
 
   private volatile Transmission transmission = Transmission.NONE;
   private volatile boolean closed;
+
+  /** When the message that is being delivered was read. It belongs to the owning thread. */
+  private long readNanos;
+
   private volatile boolean nativeTls;
   private volatile int wireVersion;
   private volatile LongConsumer waitingBytes = bytes -> {};
@@ -363,7 +367,17 @@ public final class TlsConnection extends SimpleChannelInboundHandler<byte[]> imp
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, byte[] message) {
-    deliver(() -> listener.received(this, message));
+    long nowNanos = System.nanoTime();
+    deliver(
+        () -> {
+          readNanos = nowNanos;
+          listener.received(this, message);
+        });
+  }
+
+  @Override
+  public int waitedMs() {
+    return (int) TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - readNanos);
   }
 
   private void deliver(Runnable call) {
