@@ -25,4 +25,5 @@ A count by labels or routing fields still passes what it matches. Its hash costs
 
 ## Test
 
-`GateTest.aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples`. The flood on `carrier` was not run again.
+`GateTest.aLoneFilteredCountPassesLittleOfAFloodThatItHardlySamples`.
+`LiveLinkBenchmark --flood syn --slower 14` showed no gain, in one run each at a load of 40: the switch took 8.8 cores before and 9.0 after. Admission now takes 412 queries there, and whether the gate had an example was not recorded.
