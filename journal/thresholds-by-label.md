@@ -44,6 +44,9 @@ needed no case for it. The first idea was a second accessor at each of some fort
 **Distinct counts by label always use exact pairs.** The kind of sampling is fixed at admission, but a list may lower the least threshold at any time.
 The lossy and compact kinds are valid only above some threshold. This costs counters (not measured apart), and spares a 422 that nobody could understand.
 
+**A floor.** `at_least` came later, since one low limit refused a whole list. It only raises the least threshold and each key's own, so it needed no new bound. Offers raise the floor, as raising `absolute` alone never changed such a price.
+A kept query is counted no more coarsely than its `absolute`, by which its series' accuracy is promised.
+
 ## Listing: by each key's interval
 
 The first plan was a cutoff for each threshold. That is 2,000 root searches an answer, each of many intervals, and a distinct count's interval takes tens of microseconds.

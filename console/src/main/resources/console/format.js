@@ -62,6 +62,9 @@ export const unitsIn = (answer, query) => unitsOver(query, coveredSeconds(answer
 /** A listed key states its own threshold only if that is by label. */
 export const thresholdOf = (listed, answer) => listed.threshold ?? answer.threshold;
 
+/** Whether its key is a range of prefixes, such as `dst_ip/16..32`. */
+export const isRange = (query) => query.key.some((field) => /\/\d+\.\./.test(field));
+
 /** In words: the most that a key can have if the answer does not list it. */
 export function unlistedAtMost(answer, query, units) {
   if (query.threshold.by_label) return `${percent(1 + answer.epsilon)} of its own threshold`;

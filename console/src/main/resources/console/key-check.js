@@ -4,13 +4,14 @@ import { DECIMAL, bitsOf } from './prefixes.js';
 
 const LARGEST = { src_port: 65_535, dst_port: 65_535, proto: 255 };
 
-/** @param field such as `dst_ip`, `dst_ip/24` or `dst_ip/24/56` */
+/** @param field such as `dst_ip`, `dst_ip/24`, `dst_ip/24/56` or `dst_ip/16..32` */
 function isAddressOf(text, field) {
-  const [, v4Length, v6Length = 2 * v4Length] = field.split('/');
-  const address = text.split('/')[0];
-  const [bits, length] = [bitsOf(address), address.includes(':') ? v6Length : v4Length];
+  const [, v4, v6 = v4?.map((length) => 2 * length)] = field.split('/').map((lengths) => lengths.split('..').map(Number));
+  const [address, length] = [text.split('/')[0], Number(text.split('/')[1])];
+  const [bits, allowed] = [bitsOf(address), address.includes(':') ? v6 : v4];
   if (!bits) return false;
-  return v4Length ? text === `${address}/${length}` && !bits.includes('1', length) : text === address;
+  if (!allowed) return text === address;
+  return text === `${address}/${length}` && length >= allowed[0] && length <= allowed.at(-1) && !bits.includes('1', length);
 }
 
 function isPartOf(part, field) {

@@ -1,5 +1,5 @@
 // What the coordinator says of a query: what it means, whether it fits, and what would.
-import { exactPercent, scaled, unitsOf, whole } from '../../format.js';
+import { exactPercent, isRange, scaled, unitsOf, whole } from '../../format.js';
 import { FillingWindow, LowEnvelope, Notice, QueryWarnings } from '../../parts/basics.js';
 import { Cost, budgetName, largestPart } from '../../parts/budgets.js';
 import { QueryText } from '../../parts/query-text.js';
@@ -22,7 +22,7 @@ function meaningOf(query) {
   const edge = (factor) => (column ? exactPercent(factor) : amountOf(query, factor));
   return html`
     <p>
-      Every 5 seconds, lists each <b>${query.key.join(', ')}</b> above <b>${edge(1 + query.epsilon)}</b>${column ? ' of its own threshold' : what}${
+      Every 5 seconds, lists ${isRange(query) ? 'the narrowest' : 'each'} <b>${query.key.join(', ')}</b> above <b>${edge(1 + query.epsilon)}</b>${column ? ' of its own threshold' : what}${
         query.window_seconds && ` over the last ${span}`}, and none${' '}
       below <b>${edge(1 - query.epsilon)}</b>. Those between may go either way.${query.limit && ` It keeps the largest ${whole(query.limit)}.`}
     </p>

@@ -1,5 +1,5 @@
 // One key over time: its estimate and interval, over the threshold's band.
-import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded, spannedSeconds, unitsIn, unitsOf, unlistedAtMost } from '../../format.js';
+import { EPOCH_MS, clock, closeOf, epochTime, isRange, isUnbounded, spannedSeconds, unitsIn, unitsOf, unlistedAtMost } from '../../format.js';
 import { cellOf, describe } from '../../parts/condition.js';
 import { changedFields, fieldName } from '../../query-changes.js';
 import { colour, plotAxis, theme } from '../../theme.js';
@@ -104,7 +104,7 @@ function reading(answer, query) {
   if (answer.status === 'no_data') return 'no data';
   const value = listed
     ? `${units.amount(listed.estimate)} (${units.amount(listed.lower)} to ${units.amount(listed.upper)})`
-    : `not listed, so at most ${unlistedAtMost(answer, query, units)}`;
+    : `not listed, so at most ${unlistedAtMost(answer, query, units)}${isRange(query) ? ', unless it holds a listed prefix' : ''}`;
   const threshold = thresholdIn(answer, query);
   return [value, threshold != null && `threshold ${units.threshold(threshold)}`, isFilling(answer, query) && 'window filling', describe(answer)].filter(Boolean).join(' · ');
 }

@@ -83,7 +83,8 @@ public final class KeyText {
       return Optional.of(text);
     } else if (part.field().isAddress()) {
       return Prefixes.parse(text)
-          .filter(prefix -> prefix.length() == (prefix.v6() ? part.v6Length() : part.v4Length()))
+          .filter(prefix -> prefix.length() >= part.shortest(prefix.v6()))
+          .filter(prefix -> prefix.length() <= part.longest(prefix.v6()))
           .map(prefix -> part.asPrefix() ? prefix.toString() : prefix.addressText());
     } else if (!text.matches("[0-9]{1,18}")) {
       return Optional.<Object>ofNullable(Vocabulary.PROTOCOLS.get(text.toLowerCase(Locale.ROOT)))

@@ -174,7 +174,13 @@ final class Translation {
       String part = Vocabulary.fieldText(token);
       String at = path + "[" + list.size() + "]";
       Vocabulary.requireField(part.split("[/@]", 2)[0], Vocabulary.KEY_FIELDS, at, token);
-      origins.put(at, new Origin(token, "Name each field once, like proto, src_ip or dst_ip/24."));
+      origins.put(
+          at,
+          new Origin(
+              token,
+              part.contains("..")
+                  ? "Write SELECT dst_ip/16..32 HAVING SUM(bytes) > 10 Gbps."
+                  : "Name each field once, like proto, src_ip or dst_ip/24."));
       list.add(part);
     }
   }

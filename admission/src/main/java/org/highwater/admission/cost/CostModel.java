@@ -178,6 +178,10 @@ public final class CostModel {
         };
     double share = Math.max(1, threshold.value() * base) / total;
     double flows = matching.flows * growth * query.windowEpochs();
+    if (query.isRange()) {
+      // Light keys add up, so any traffic can be divided among listed prefixes.
+      return Math.min(matching.networkKeys.keysIn(flows), 1 / share);
+    }
     // As the threshold nears the size of one flow, a key needs no repeats to pass it.
     double single =
         matching.networkKeys.keysIn(Math.min(flows, 1 / share)) * Math.min(1, 1 / share / flows);

@@ -93,6 +93,12 @@ public final class PaneCost {
 
   /** With less traffic a share's floor is lower, and a router's single samples may then pass it. */
   private double keysOfSum(FilteredTraffic matching, double growth) {
+    if (query.isRange()) {
+      // It keeps its light keys too, as amounts of wider prefixes.
+      return Math.min(
+          matching.total * growth / leastKept(matching, growth),
+          matching.networkKeys.keysIn(matching.flows * growth));
+    }
     double less = Math.min(growth, SampledInputs.SHARE_TRAFFIC);
     return Math.max(
         matching.keysAboveFloor(leastKept(matching, growth), growth),

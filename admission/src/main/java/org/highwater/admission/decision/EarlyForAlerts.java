@@ -67,14 +67,16 @@ final class EarlyForAlerts {
   }
 
   /**
-   * A window's threshold is seldom passed in one epoch, and no notice shows a key to be in a top N.
+   * A window's threshold is seldom passed in one epoch, and no notice shows a key to be in a top N,
+   * or to be the narrowest of a range.
    */
   private static boolean wouldGain(Query query) {
     return !query.early()
         && !query.measure().isDistinct()
         && query.threshold() instanceof Threshold.Absolute
         && !query.hasWindow()
-        && !query.hasLimit();
+        && !query.hasLimit()
+        && !query.isRange();
   }
 
   private static int countersOf(PlannedQuery planned) {

@@ -138,9 +138,12 @@ final class WorstCaseEnvelope {
     for (; total > exact.total(); total /= 1.25) {
       Envelope evicting = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
       double mass = evicting.busiestSwitch();
-      double errorBudget =
-          new ErrorBudgetAllocator(query, evicting).errorBudget(mass, mass, 0, switches);
-      if (mass <= entries * ErrorBudgetAllocator.slackFor(EVICTION_PART * errorBudget)) {
+      ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, evicting);
+      double errorBudget = allocator.errorBudget(mass, mass, 0, switches);
+      if (query.isRange()
+          ? allocator.mostCountersOfRange(mass, errorBudget, allocator.thresholdAtLeast(mass, mass))
+              <= entries
+          : mass <= entries * ErrorBudgetAllocator.slackFor(EVICTION_PART * errorBudget)) {
         return evicting;
       }
     }

@@ -220,6 +220,7 @@ public final class CompiledPlan {
         filter,
         measurement.measure().kind() == Measure.Kind.BYTES,
         new KeyLayout(measurement.key()),
+        measurement.key().stream().anyMatch(KeyPart::isRange),
         sharing.stream()
             .map(planned -> new ErrorBudgetAllocator(planned.query(), planned.envelope()))
             .toArray(ErrorBudgetAllocator[]::new),

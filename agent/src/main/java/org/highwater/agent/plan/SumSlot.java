@@ -8,6 +8,7 @@ import org.highwater.wire.frame.KeyLayout;
  * A sum measurement as a switch runs it.
  *
  * @param filter its index in the compiled plan
+ * @param isRange whether its keys are added up into wider prefixes
  * @param allowances one for each query that it serves; the strictest rules
  * @param followsMatched whether some query's tuning needs the network's matching traffic
  */
@@ -16,6 +17,7 @@ public record SumSlot(
     int filter,
     boolean countsBytes,
     KeyLayout key,
+    boolean isRange,
     ErrorBudgetAllocator[] allowances,
     boolean followsMatched) {
   /** Whether all of its queries have absolute thresholds. */

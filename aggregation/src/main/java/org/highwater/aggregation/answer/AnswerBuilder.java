@@ -221,7 +221,7 @@ public final class AnswerBuilder {
   }
 
   /** With as many keys as any answer may list. */
-  public Answer answer(Question question, KeyTable keys) {
+  public Answer answer(Question question, Totals keys) {
     return answer(question, keys, ListingCutoff.MAX_KEYS);
   }
 
@@ -229,8 +229,8 @@ public final class AnswerBuilder {
    * @param keys what was observed for every key that reaches the question's cutoff
    * @param maxKeys if more reach it, the cutoff rises
    */
-  public Answer answer(Question question, KeyTable keys, int maxKeys) {
-    return answer(question, keys::top, maxKeys, textsOf(question.wanted().query()));
+  public Answer answer(Question question, Totals keys, int maxKeys) {
+    return answer(question, keys, maxKeys, textsOf(question.wanted().query()));
   }
 
   /** The same from a window's keys, which have their labels already. */
@@ -253,7 +253,7 @@ public final class AnswerBuilder {
         question.wanted().base() == null
             ? KeyListing.find(question, keys, maxKeys, texts, thresholds, catalog.enrolled().size())
             : new AnswerExtension(
-                    question, KeyListing.candidates(question, keys, texts), thresholds)
+                    question, AnswerExtension.lateKeys(question, keys, texts), thresholds)
                 .find(maxKeys);
     if (Double.isNaN(finding.epsilon())) {
       throw new ArithmeticException("an interval is not a number");
@@ -525,6 +525,7 @@ public final class AnswerBuilder {
           query.delta(),
           threshold);
     }
-    return new SumBound(declared.noise(), mass, threshold, query.epsilon(), query.delta());
+    return new SumBound(
+        declared.noise(), mass, threshold, query.epsilon(), query.deltaOfEachLength());
   }
 }

@@ -1,6 +1,8 @@
 package org.highwater.aggregation.answer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 import static org.highwater.aggregation.answer.KeyListing.part;
 
 import java.util.ArrayList;
@@ -8,6 +10,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.highwater.aggregation.answer.AnswerBuilder.Basis;
 import org.highwater.aggregation.answer.AnswerBuilder.Question;
 import org.highwater.aggregation.answer.AnswerBuilder.Wanted;
@@ -16,7 +22,9 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.ThresholdRange;
+import org.highwater.core.json.Prefixes;
 import org.highwater.core.plan.KeyThresholds;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +79,40 @@ public final class AnswerExtension {
     return own.withCutoff(Math.min(own.cutoff(), cutoff));
   }
 
+  /** Every key of the late switches that reaches the question's cutoff. */
+  static Finding lateKeys(
+      Question question, KeyListing.Observations late, KeyListing.KeyTexts texts) {
+    return KeyListing.candidates(
+        question,
+        late instanceof PrefixSums range
+            ? range.nested(prefixesOf(requireNonNull(question.wanted().base()).keys()))
+            : late,
+        texts);
+  }
+
+  private static NavigableSet<Prefix> prefixesOf(List<ListedKey> keys) {
+    NavigableSet<Prefix> prefixes = new TreeSet<>(Prefix.WIDEST_FIRST_BY_ADDRESS);
+    keys.forEach(key -> prefixes.add(prefixOf(key)));
+    return prefixes;
+  }
+
+  private static Prefix prefixOf(ListedKey key) {
+    return Prefixes.parse((String) key.key().getFirst()).orElseThrow();
+  }
+
+  /** Those of a range's keys that strictly contain none of the others. */
+  private static List<ListedKey> containingNone(List<ListedKey> others, List<ListedKey> keys) {
+    NavigableSet<Prefix> inner = prefixesOf(others);
+    return keys.stream()
+        .filter(
+            key -> {
+              Prefix prefix = prefixOf(key);
+              Prefix next = inner.higher(prefix);
+              return next == null || !prefix.covers(next);
+            })
+        .toList();
+  }
+
   private static ThresholdRange thresholdOfBoth(Question question) {
     ThresholdRange added = question.losses().margin().widen(question.threshold());
     if (question.total() == null) {
@@ -109,10 +151,23 @@ public final class AnswerExtension {
     double ofUnlisted = part(unlistedUpper - threshold.least(), threshold.least());
     double ofListed =
         part(threshold.most() - threshold.least(), threshold.most() + threshold.least());
-    for (ListedKey key : candidates()) {
+    Set<List<Object>> published = base.keys().stream().map(ListedKey::key).collect(toSet());
+    // A published prefix stays, since nothing bounds the wider ones that it was listed for.
+    Predicate<ListedKey> isDue =
+        key ->
+            key.estimate() >= requireNonNullElse(key.threshold(), threshold.stated())
+                || (query.isRange() && published.contains(key.key()));
+    List<ListedKey> candidates = candidates();
+    if (query.isRange()) {
+      candidates = containingNone(candidates.stream().filter(isDue).toList(), candidates);
+      if (candidates.stream().filter(isDue).count() > maxKeys) {
+        ofUnlisted = Double.POSITIVE_INFINITY;
+      }
+    }
+    for (ListedKey key : candidates) {
       ThresholdRange own =
           key.threshold() == null ? threshold : ThresholdRange.exactly(key.threshold());
-      if (key.estimate() >= own.stated() && listed.size() < query.listedOf(maxKeys)) {
+      if (isDue.test(key) && listed.size() < query.listedOf(maxKeys)) {
         listed.add(key);
         double width = part(key.upper() - key.lower(), Math.max(own.stated(), key.estimate()));
         ofListed = Math.max(ofListed, part(own.most() - key.lower(), own.most()));

@@ -5,12 +5,16 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.rows.Schema;
 import org.highwater.core.bound.SampledVolume.Stratum;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Prefix;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.KeyLayout;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What switches with sampled input add to a sum is also kept apart, by {@link Stratum}.
  */
-public final class KeyTable {
+public final class KeyTable implements Totals {
   /** Sums stop here, and amounts are below it, so that none wraps around. */
   public static final long MAX_SUM = 1L << 62;
 
@@ -222,6 +226,7 @@ public final class KeyTable {
   }
 
   /** Adds all that {@link #writeSum} wrote. */
+  @Override
   public void addSums(byte[] written) {
     for (ByteSource source = new ByteSource(written); source.remaining() > 0; ) {
       addSum(source);
@@ -299,7 +304,8 @@ public final class KeyTable {
   }
 
   /** No sum may change after the first call, since many queries share one sort. */
-  Top top(long cutoff, int maxKeys) {
+  @Override
+  public Top top(long cutoff, int maxKeys) {
     if (ranked == null) {
       ranked = largest(0, size);
       rank(ranked, ranked.length);
@@ -313,6 +319,37 @@ public final class KeyTable {
             .takeWhile(number -> sums[number] >= cutoff)
             .mapToObj(this::observed)
             .toList());
+  }
+
+  @Override
+  public int listedFrom(long cutoff) {
+    return largest(cutoff, size).length;
+  }
+
+  /** Its keys, which are the longest prefixes of this range, and their sums. */
+  public PrefixSums asRange(KeyPart range) {
+    PrefixSums all = new PrefixSums(range);
+    for (int number = 0; number < size; number++) {
+      int at = number * stride + 1;
+      long high = Long.reverseBytes(entries[at]);
+      long low = stride > 2 ? Long.reverseBytes(entries[at + 1]) : 0;
+      Prefix prefix =
+          isV6(number)
+              ? new Prefix(true, high, low, range.v6Length())
+              : new Prefix(false, 0, high >>> Integer.SIZE, range.v4Length());
+      all.add(new PrefixSums.Amount(prefix, sums[number], sampledParts(number)));
+    }
+    return all;
+  }
+
+  private Map<Integer, Long> sampledParts(int number) {
+    int strata = sampledSums.isEmpty() ? 0 : strataOf(number);
+    Map<Integer, Long> parts = strata == 0 ? Map.of() : new HashMap<>();
+    for (int left = strata; left != 0; left &= left - 1) {
+      int stratum = Integer.numberOfTrailingZeros(left);
+      parts.put(stratum, sampledSum(number, stratum));
+    }
+    return parts;
   }
 
   public Observed observed(int number) {

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.AnswerBuilder;
@@ -23,6 +24,7 @@ import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.answer.ReportFit;
+import org.highwater.aggregation.answer.Totals;
 import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.aggregation.sketch.Shards;
@@ -493,7 +495,7 @@ final class Assembler {
     Answer[] made = new Answer[questions.size()];
     // One scan's keys at a time, since all of them together may be far more than can be listed.
     for (List<Integer> ofScan : placesByScan().values()) {
-      Map<Integer, KeyTable> table = new HashMap<>();
+      Map<Integer, Totals> table = new HashMap<>();
       for (int place : ofScan) {
         Asked asked = questions.get(place);
         made[place] =
@@ -565,21 +567,16 @@ final class Assembler {
     placesByScan()
         .forEach(
             (scan, places) -> {
-              LongArrayList sums = new LongArrayList();
-              for (Part part : totals.getOrDefault(scan, List.of())) {
-                KeyLayout layout = merge.layoutOf(questions.get(places.get(0)).query());
-                KeyTable.readSums(layout, part.getData().toByteArray(), sums::add);
-              }
-              long[] rising = sums.toLongArray();
-              Arrays.sort(rising);
-              if (rising.length > ListingCutoff.MAX_KEYS) {
-                leastRanked.put(scan, rising[rising.length - ListingCutoff.MAX_KEYS - 1]);
-              }
+              LongToIntFunction listedFrom =
+                  counterOf(
+                      scan,
+                      questions.get(places.get(0)).query(),
+                      totals.getOrDefault(scan, List.of()));
               for (int place : places) {
                 Asked asked = questions.get(place);
                 Answer base = asked.question().wanted().base();
                 int count =
-                    countFrom(asked.question().cutoff(), rising)
+                    listedFrom.applyAsInt(asked.question().cutoff())
                         + (base == null ? 0 : base.keys().size());
                 wanted[place] =
                     (int) Math.min(ListingCutoff.MAX_KEYS, asked.query().query().listedOf(count));
@@ -587,6 +584,24 @@ final class Assembler {
               }
             });
     return KeyAllowance.share(wanted, reserved, merge.spareKeys(group));
+  }
+
+  /** Tells how many of a scan's keys would be listed from a cutoff. */
+  private LongToIntFunction counterOf(int scan, PlannedQuery query, List<Part> totals) {
+    if (query.query().isRange()) {
+      return table(query, totals)::listedFrom;
+    }
+    LongArrayList sums = new LongArrayList();
+    for (Part part : totals) {
+      KeyLayout layout = merge.layoutOf(query);
+      KeyTable.readSums(layout, part.getData().toByteArray(), sums::add);
+    }
+    long[] rising = sums.toLongArray();
+    Arrays.sort(rising);
+    if (rising.length > ListingCutoff.MAX_KEYS) {
+      leastRanked.put(scan, rising[rising.length - ListingCutoff.MAX_KEYS - 1]);
+    }
+    return cutoff -> countFrom(cutoff, rising);
   }
 
   private static int countFrom(long least, long[] rising) {
@@ -603,15 +618,14 @@ final class Assembler {
   }
 
   /** An answer that cannot be computed says so, and leaves the group's others as they are. */
-  private Answer answer(
-      Asked asked, List<Part> totals, Map<Integer, KeyTable> tables, int maxKeys) {
+  private Answer answer(Asked asked, List<Part> totals, Map<Integer, Totals> tables, int maxKeys) {
     AnswerBuilder.Question question = asked.question();
     long query = asked.query().number();
     try {
       if (question.isAnswerable() && totals.stream().noneMatch(Part::getFailed)) {
         return merge.answers.answer(
             question,
-            tables.computeIfAbsent(asked.scan(), unused -> table(query, totals)),
+            tables.computeIfAbsent(asked.scan(), unused -> table(asked.query(), totals)),
             maxKeys);
       }
     } catch (RuntimeException e) {
@@ -621,8 +635,13 @@ final class Assembler {
     return merge.answers.withoutBound(question);
   }
 
-  private KeyTable table(long query, List<Part> totals) {
-    KeyTable keys = merge.newTable(query);
+  private Totals table(PlannedQuery query, List<Part> totals) {
+    if (query.query().isRange()) {
+      Totals prefixes = merge.newTotals(query);
+      totals.forEach(part -> prefixes.addSums(part.getData().toByteArray()));
+      return prefixes;
+    }
+    KeyTable keys = merge.newTable(query.number());
     totals.forEach(
         part ->
             keys.addSumsFrom(

@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.PrefixSums;
+import org.highwater.aggregation.answer.Totals;
 import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.Senders;
@@ -330,6 +332,13 @@ final class Merge {
 
   KeyTable newTable(long query) {
     return new KeyTable(layoutOf(requireNonNull(queries.get(query))), request.getSeed());
+  }
+
+  /** For what the reducers send. */
+  Totals newTotals(PlannedQuery query) {
+    return query.query().isRange()
+        ? new PrefixSums(query.query().key().getFirst())
+        : newTable(query.number());
   }
 
   /** Runs a task on a worker. Neither it nor {@code onDone} is begun once the merge has stopped. */

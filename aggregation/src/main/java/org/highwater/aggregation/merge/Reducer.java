@@ -20,6 +20,7 @@ import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.KeyPart;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
@@ -162,6 +163,11 @@ final class Reducer {
           .then(counted -> heaviest(scan, counted));
     }
     counts.forEach(keys::addSums);
+    if (measurement.key().stream().anyMatch(KeyPart::isRange)) {
+      ByteSink totals = new ByteSink();
+      keys.asRange(measurement.key().getFirst()).writeFrom(scan.getCutoff(), totals);
+      return DividedTask.done(totals.toByteString());
+    }
     return DividedTask.done(heaviest(scan, keys));
   }
 

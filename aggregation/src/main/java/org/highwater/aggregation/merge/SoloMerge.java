@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
-import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.Totals;
 import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.sketch.Sketch;
@@ -230,7 +230,7 @@ public final class SoloMerge {
     return Outcome.of(outcomes);
   }
 
-  private Outcome answersFrom(List<AnswerBuilder.Question> questions, KeyTable keys) {
+  private Outcome answersFrom(List<AnswerBuilder.Question> questions, Totals keys) {
     List<Answer> made = new ArrayList<>();
     int[] allowed = takeKeys(questions, keys);
     for (int i = 0; i < allowed.length; i++) {
@@ -240,12 +240,11 @@ public final class SoloMerge {
   }
 
   /** How many keys each may list. Measurements are served in turn, since none waits for another. */
-  private int[] takeKeys(List<AnswerBuilder.Question> questions, KeyTable keys) {
+  private int[] takeKeys(List<AnswerBuilder.Question> questions, Totals keys) {
     int[] wanted = new int[questions.size()];
     int[] reserved = new int[questions.size()];
     for (int i = 0; i < wanted.length; i++) {
-      long cutoff = questions.get(i).cutoff();
-      long count = IntStream.range(0, keys.size()).filter(key -> keys.sum(key) >= cutoff).count();
+      long count = keys.listedFrom(questions.get(i).cutoff());
       wanted[i] =
           (int)
               Math.min(
@@ -274,7 +273,7 @@ public final class SoloMerge {
   private Outcome scan(List<AnswerBuilder.Question> questions, RowScan rows) {
     long query = questions.get(0).wanted().query().number();
     ErrorSummary declared = questions.get(0).declared();
-    KeyTable keys = merge.newTable(query);
+    Totals keys = merge.newTotals(questions.get(0).wanted().query());
     long words = rows.words();
     long paneBytes = merge.paneBytes(questions.get(0).wanted().query());
     Function<ByteString, Outcome> answer =
@@ -330,8 +329,7 @@ public final class SoloMerge {
         ? answerOfWindow(Panes.ask(wanted, nobody, new ErrorSummary()), ByteString.EMPTY)
         : Optional.of(
             merge.answers.answer(
-                AnswerBuilder.ask(wanted, nobody, new ErrorSummary()),
-                merge.newTable(query.number())));
+                AnswerBuilder.ask(wanted, nobody, new ErrorSummary()), merge.newTotals(query)));
   }
 
   /** One of its answers for a proposal now, with the reason why it lacks switches. */

@@ -15,13 +15,15 @@ final class Positions {
 
   /**
    * Sets the position of each of the array's first so many rows. A key has the same in every shape.
+   * In a range of prefixes, so do all keys under one prefix of the shortest length.
    */
   void find(RowFormat format, long seed, long[] words, int rows, int[] positions) {
     long finisher = Hashing.draw(seed, 0) | 1;
     for (int first = 0; first < rows; first += BLOCK_ROWS) {
       int count = Math.min(BLOCK_ROWS, rows - first);
       if (format.stride == 1) {
-        setAdjacent(words, first, count, format.keyShift, Hashing.draw(seed, 1) | 1);
+        setAdjacent(
+            words, first, count, format.keyShift, format.placingBits[0], Hashing.draw(seed, 1) | 1);
       } else {
         Arrays.fill(sums, 0, count, 0);
         for (int word = 0; word < format.keyWords; word++) {
@@ -31,6 +33,7 @@ final class Positions {
               format.stride,
               count,
               word == 0 ? format.keyShift : 0,
+              format.placingBits[word],
               Hashing.draw(seed, word + 1L) | 1);
         }
       }
@@ -38,15 +41,17 @@ final class Positions {
     }
   }
 
-  private void setAdjacent(long[] words, int from, int count, int shift, long multiplier) {
+  private void setAdjacent(
+      long[] words, int from, int count, int shift, long mask, long multiplier) {
     for (int row = 0; row < count; row++) {
-      sums[row] = (words[from + row] >>> shift) * multiplier;
+      sums[row] = ((words[from + row] >>> shift) & mask) * multiplier;
     }
   }
 
-  private void add(long[] words, int from, int stride, int count, int shift, long multiplier) {
+  private void add(
+      long[] words, int from, int stride, int count, int shift, long mask, long multiplier) {
     for (int row = 0, at = from; row < count; row++, at += stride) {
-      sums[row] += (words[at] >>> shift) * multiplier;
+      sums[row] += ((words[at] >>> shift) & mask) * multiplier;
     }
   }
 

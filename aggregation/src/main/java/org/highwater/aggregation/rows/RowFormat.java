@@ -1,5 +1,8 @@
 package org.highwater.aggregation.rows;
 
+import java.util.Arrays;
+import org.highwater.core.query.Prefix;
+
 /**
  * The layout of one shape of a measurement's rows, in 64-bit words. A row is one decoded report: a
  * key, a value (the amount of a sum, or the coupon of a distinct count), and its <em>sender</em>,
@@ -46,11 +49,25 @@ public final class RowFormat {
   private final int senderAt;
   private final int senderMask;
 
+  /** By word of the key, the bits that choose its position. */
+  final long[] placingBits;
+
   RowFormat(int shape, int keyBytes) {
+    this(shape, keyBytes, Byte.SIZE * keyBytes);
+  }
+
+  /**
+   * @param placingLength keys that agree in so many of their first bits share a bucket
+   */
+  RowFormat(int shape, int keyBytes, int placingLength) {
     this.shape = shape;
     this.keyBytes = keyBytes;
     v6 = isV6(shape);
     keyWords = Schema.keyWords(keyBytes);
+    placingBits = new long[keyWords];
+    Arrays.setAll(
+        placingBits,
+        word -> Long.reverseBytes(Prefix.highMask(true, placingLength - Long.SIZE * word)));
     senderMask = (1 << (shape == NARROW ? NARROW_SENDER_BITS : SENDER_BITS)) - 1;
     if (shape == NARROW) {
       keyShift = Long.SIZE - Byte.SIZE * Math.clamp(keyBytes, 1, Integer.BYTES);

@@ -15,6 +15,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.KeyPart;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.KeyLayout;
 
@@ -73,17 +74,31 @@ public final class Schema {
       KeyLayout key = layouts.get(index);
       int v4Bytes = key.bytes(false);
       int v6Bytes = (key.headerMask & Header.V6) == 0 ? NO_SUCH_KEY : key.bytes(true);
+      int v4Placing = placingLength(measurements.get(index), false, v4Bytes);
+      int v6Placing = placingLength(measurements.get(index), true, v6Bytes);
       formats.add(
           byKeyBytes.computeIfAbsent(
-              List.of(v4Bytes, v6Bytes),
+              List.of(v4Bytes, v6Bytes, v4Placing, v6Placing),
               _ ->
                   IntStream.range(0, RowFormat.SHAPES)
                       .mapToObj(
-                          shape -> new RowFormat(shape, RowFormat.isV6(shape) ? v6Bytes : v4Bytes))
+                          shape ->
+                              RowFormat.isV6(shape)
+                                  ? new RowFormat(shape, v6Bytes, v6Placing)
+                                  : new RowFormat(shape, v4Bytes, v4Placing))
                       .toList()));
       withLists.set(index, !measurements.get(index).filter().listsRead().isEmpty());
       distinct.set(index, measurements.get(index).measure().isDistinct());
     }
+  }
+
+  /** A range's bucket holds whole prefixes of the shortest length, so it bounds all inside them. */
+  private static int placingLength(Measurement measurement, boolean v6, int keyBytes) {
+    return measurement.key().stream()
+        .filter(KeyPart::isRange)
+        .mapToInt(range -> range.shortest(v6))
+        .findAny()
+        .orElse(Byte.SIZE * keyBytes);
   }
 
   /** The seed is secret, so that nobody can choose traffic that all falls in one partition. */

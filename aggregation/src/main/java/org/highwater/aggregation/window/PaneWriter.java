@@ -12,12 +12,16 @@ import java.util.stream.LongStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.PrefixSums;
 import org.highwater.core.answer.StoredKey;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.PaneFloor;
 import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.budget.WindowMemory;
+import org.highwater.core.json.Prefixes;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.wire.message.PaneCounts;
 import org.highwater.wire.message.PaneKey;
@@ -47,6 +51,9 @@ public final class PaneWriter {
   /** Null for a sum. */
   private final @Nullable PairSampling sampling;
 
+  /** Null unless the key is a range of prefixes. */
+  private final @Nullable KeyPart range;
+
   private final long enoughCoupons;
   private final KeyListing.KeyTexts texts;
   private final List<PaneKey> keys = new ArrayList<>();
@@ -64,6 +71,7 @@ public final class PaneWriter {
   public PaneWriter(PlannedQuery planned, Scan scan, AnswerBuilder answers) {
     Query query = planned.query();
     sampling = query.measure().isDistinct() ? PairSampling.of(planned.measurement()) : null;
+    range = query.isRange() ? query.key().getFirst() : null;
     enoughCoupons = PaneFloor.enoughCoupons(query);
     texts = answers.textsOf(planned);
     floor = scan.getCutoff() - 1;
@@ -74,11 +82,50 @@ public final class PaneWriter {
 
   /** Adds the keys of a sum that are above the floor. */
   public void addSums(KeyTable sums) {
+    if (range != null) {
+      addRange(sums.asRange(range));
+      return;
+    }
     for (int key = 0; key < sums.size(); key++) {
       if (sums.sum(key) > floor) {
         add(sums.observed(key));
       }
     }
+  }
+
+  private void addRange(PrefixSums sums) {
+    List<PrefixSums.Amount> kept = sums.above(floor);
+    while (WindowMemory.ofPane(kept.size(), 0, 0) > partitionBytes) {
+      floor = Math.min(KeyTable.MAX_SUM, 2 * floor + 1);
+      kept = sums.above(floor);
+    }
+    kept.forEach(amount -> keys.add(keyOf(amount)));
+  }
+
+  private static PaneKey keyOf(PrefixSums.Amount amount) {
+    return PaneKey.newBuilder()
+        .setText(StoredKey.write(List.of(amount.prefix().toString())))
+        .setAmount(amount.value())
+        .putAllSampled(amount.sampled())
+        .build();
+  }
+
+  /** Of a key of a range's pane. */
+  static Prefix prefixOf(String text) {
+    return Prefixes.parse((String) StoredKey.read(text).getFirst()).orElseThrow();
+  }
+
+  /**
+   * Takes at most so much more from any prefix of a range, by moving light amounts to wider ones.
+   */
+  private void moveUp(KeyPart of, long more) {
+    PrefixSums sums = new PrefixSums(of);
+    for (PaneKey key : keys) {
+      sums.add(
+          new PrefixSums.Amount(prefixOf(key.getText()), key.getAmount(), key.getSampledMap()));
+    }
+    keys.clear();
+    sums.above(more).forEach(amount -> keys.add(keyOf(amount)));
   }
 
   private void add(KeyTable.Observed observed) {
@@ -186,6 +233,9 @@ public final class PaneWriter {
       if (sampling != null && level < PairSampling.MAX_LEVEL) {
         level = Math.min(PairSampling.MAX_LEVEL, level + LEVEL_STEP);
       } else {
+        if (range != null) {
+          moveUp(range, floor + 1);
+        }
         floor = Math.min(KeyTable.MAX_SUM, 2 * floor + 1);
       }
       trim();
@@ -202,7 +252,8 @@ public final class PaneWriter {
 
   private void trim() {
     if (sampling == null) {
-      keys.removeIf(key -> key.getAmount() <= floor);
+      // A range's amount is also part of the wider prefixes, so it is never just dropped.
+      keys.removeIf(key -> range == null && key.getAmount() <= floor);
       return;
     }
     long cut = sampling.cut(level);

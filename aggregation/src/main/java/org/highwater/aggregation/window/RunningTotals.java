@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.PrefixSums;
 import org.highwater.core.bound.PairSampling;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Prefix;
 import org.highwater.wire.message.Pane;
 import org.highwater.wire.message.PaneCounts;
 import org.highwater.wire.message.PaneKey;
@@ -36,6 +39,9 @@ final class RunningTotals {
 
     /** The level of each pane that has thinned it; null if none ever has. */
     private @Nullable IntArrayList thinnedTo;
+
+    /** Of a range's key, once it has been read from the text. */
+    private @Nullable Prefix prefix;
 
     private Total(String text) {
       this.text = text;
@@ -160,6 +166,18 @@ final class RunningTotals {
       totals.values().forEach(this::review);
     }
     return watched.stream().filter(total -> total.weight() >= observation).toList();
+  }
+
+  /** All totals, which are those of this range of prefixes. */
+  PrefixSums asRange(KeyPart range) {
+    PrefixSums sums = new PrefixSums(range);
+    for (Total total : totals.values()) {
+      total.prefix = total.prefix == null ? PaneWriter.prefixOf(total.text) : total.prefix;
+      sums.add(
+          new PrefixSums.Amount(
+              total.prefix, total.amount(), total.sampled == null ? Map.of() : total.sampled));
+    }
+    return sums;
   }
 
   /** Stops watching the keys that are far below all that was asked for since the last call. */

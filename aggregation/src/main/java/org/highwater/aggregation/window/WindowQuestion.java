@@ -18,6 +18,7 @@ import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.PrefixSums;
 import org.highwater.aggregation.window.RunningTotals.Total;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.StoredKey;
@@ -45,6 +46,9 @@ final class WindowQuestion implements KeyListing.Observations {
   private final long secrets;
   private @Nullable ThinnedBound thinned;
 
+  /** Null unless the key is a range of prefixes. */
+  private final @Nullable PrefixSums range;
+
   /**
    * @param panes by epoch
    * @param totals over exactly those
@@ -55,6 +59,7 @@ final class WindowQuestion implements KeyListing.Observations {
     this.totals = totals;
     planned = wanted.query();
     sampling = PairSampling.of(planned.measurement());
+    range = planned.query().isRange() ? totals.asRange(planned.query().key().getFirst()) : null;
     List<Contributor> seals = new ArrayList<>();
     for (Pane pane : panes.values()) {
       declared.addPane(
@@ -140,7 +145,12 @@ final class WindowQuestion implements KeyListing.Observations {
 
   /** How many keys reach the question's cutoff. */
   int candidates() {
-    return question.needsKeys() ? (int) reaching(question.cutoff()).count() : 0;
+    if (!question.needsKeys()) {
+      return 0;
+    }
+    return range == null
+        ? (int) reaching(question.cutoff()).count()
+        : range.listedFrom(question.cutoff());
   }
 
   private Stream<Ranked> reaching(long cutoff) {
@@ -151,6 +161,9 @@ final class WindowQuestion implements KeyListing.Observations {
 
   @Override
   public KeyTable.Top top(long cutoff, int maxKeys) {
+    if (range != null) {
+      return range.top(cutoff, maxKeys);
+    }
     List<Ranked> ranked =
         reaching(cutoff)
             .sorted(

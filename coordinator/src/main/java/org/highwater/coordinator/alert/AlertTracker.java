@@ -13,10 +13,13 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.state.message.AlertProgress;
@@ -194,7 +197,10 @@ final class AlertTracker {
     }
     Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
     Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
-    tracks.values().removeIf(isWaiting.and(track -> !lasting.contains(track.getKey())));
+    // A range's key may have a longer run than its own, which only the answers show.
+    tracks
+        .values()
+        .removeIf(isWaiting.and(track -> query.isRange() || !lasting.contains(track.getKey())));
     lasting.removeIf(key -> tracks.containsKey(new Condition(Kind.KEY, key)));
     List<AlertTrack> yielding =
         tracks.values().stream()
@@ -204,7 +210,9 @@ final class AlertTracker {
     long places = Math.max(0, room() + yielding.size());
     long since = answer.epoch() - rule.getForEpochs() + 1;
     for (long epoch = since; epoch < answer.epoch() && places > 0 && !lasting.isEmpty(); epoch++) {
-      lasting.retainAll(alarmingKeys(evidence.latestFinal(epoch)));
+      Set<String> earlier = alarmingKeys(evidence.latestFinal(epoch));
+      lasting.removeIf(
+          query.isRange() ? continuing(earlier).negate() : key -> !earlier.contains(key));
     }
     for (String key : lasting.stream().limit(places).toList()) {
       if (room() <= 0) {
@@ -213,6 +221,28 @@ final class AlertTracker {
       AlertTrack track = AlertTrack.newBuilder().setKey(key).setSinceEpoch(since).build();
       tracks.put(Condition.of(track), track);
     }
+  }
+
+  /**
+   * A steady flood moves between a range's keys. So a prefix continues the run of itself, of the
+   * other half of its parent, and of any prefix around it. It never continues a narrower one's, or
+   * a fading flood on one host would raise its whole network.
+   */
+  private static Predicate<String> continuing(Set<String> earlier) {
+    Set<Prefix> listed = new HashSet<>();
+    Set<Prefix> parents = new HashSet<>();
+    for (String key : earlier) {
+      Prefix prefix = Prefixes.parse(key).orElseThrow();
+      listed.add(prefix);
+      parents.add(prefix.withLength(prefix.length() - 1));
+    }
+    return key -> {
+      Prefix prefix = Prefixes.parse(key).orElseThrow();
+      return parents.contains(prefix.withLength(prefix.length() - 1))
+          || IntStream.range(0, prefix.length())
+              .mapToObj(prefix::withLength)
+              .anyMatch(listed::contains);
+    };
   }
 
   private long room() {

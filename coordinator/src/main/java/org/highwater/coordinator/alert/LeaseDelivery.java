@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -85,12 +86,14 @@ final class LeaseDelivery extends DeliveryQueue {
   /**
    * A flood on one host also fires the rules for the prefixes around it, and {@code mitigate} holds
    * their routes back only once it has the host's alert. So a rule waits an epoch longer than its
-   * owner's quickest rule for each longer prefix.
+   * owner's quickest rule for each longer prefix. A range of prefixes lists such a flood's first,
+   * partial epoch under a wider key, so its rule waits at least for the second.
    */
   private List<AlertRule> withHostsFirst(List<AlertRule> rules) {
     Map<String, NavigableMap<Integer, List<AlertRule>>> byOwnerAndLength = new HashMap<>();
     for (AlertRule rule : rules) {
-      prefixLengthOf(rule)
+      destinationOf(rule)
+          .map(part -> part.shortest(false) + part.shortest(true))
           .ifPresent(
               length ->
                   byOwnerAndLength
@@ -104,7 +107,8 @@ final class LeaseDelivery extends DeliveryQueue {
       for (List<AlertRule> alike : byLength.reversed().values()) {
         int quickest = Integer.MAX_VALUE - 1;
         for (AlertRule rule : alike) {
-          int epochs = Math.max(leastEpochs, rule.getForEpochs());
+          boolean isRange = destinationOf(rule).orElseThrow().isRange();
+          int epochs = Math.max(Math.max(leastEpochs, isRange ? 2 : 0), rule.getForEpochs());
           delayed.put(rule.getNumber(), rule.toBuilder().setForEpochs(epochs).build());
           quickest = Math.min(quickest, epochs);
         }
@@ -114,13 +118,12 @@ final class LeaseDelivery extends DeliveryQueue {
     return rules.stream().map(rule -> delayed.getOrDefault(rule.getNumber(), rule)).toList();
   }
 
-  /** The sum of both families' lengths of its destinations, if the rule can still raise keys. */
-  private Optional<Integer> prefixLengthOf(AlertRule rule) {
+  /** The part of its key that is a destination, if the rule can still raise keys. */
+  private Optional<KeyPart> destinationOf(AlertRule rule) {
     return state.queries().find(rule.getQuery()).stream()
         .filter(stored -> stored.isStanding() && AlertState.isStanding(rule) && rule.getOnKeys())
         .flatMap(stored -> stored.newest().query().key().stream())
         .filter(part -> part.field() == Field.DST_IP && !part.isLabel())
-        .map(part -> part.v4Length() + part.v6Length())
         .findFirst();
   }
 

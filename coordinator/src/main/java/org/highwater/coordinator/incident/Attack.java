@@ -35,6 +35,13 @@ record Attack(Target target, List<Sighting> direct, List<Sighting> indirect) {
     return requireNonNull(target.prefix());
   }
 
+  /**
+   * Whether a range of prefixes lists it, or parts of it. Such keys move as the traffic changes.
+   */
+  boolean isListedByRange() {
+    return direct.stream().anyMatch(sighting -> sighting.query().isRange());
+  }
+
   /** For each query, the sum of what it lists. */
   Collection<Sighting> totals() {
     return direct.stream()

@@ -30,6 +30,12 @@ final class AttackGrouping {
   /** Neighbours lie in one IPv4 prefix of this length, or an IPv6 prefix of twice that. */
   private static final int NEIGHBOURHOOD = 16;
 
+  /**
+   * A range's key up to so many thresholds may have a neighbour of its own size that was just too
+   * light to be listed.
+   */
+  private static final double NEAR_THRESHOLD = 2.5;
+
   /** Tells which labels a prefix has. */
   interface Labels {
     boolean overlap(String list, String label, Prefix prefix);
@@ -88,7 +94,7 @@ final class AttackGrouping {
       attacks.addAll(found.attacks);
       unlisted.addAll(found.unlisted);
     }
-    return new Found(joinNeighbours(attacks), unlisted);
+    return new Found(joinNeighbours(joinCarpets(attacks)), unlisted);
   }
 
   private static Found resolve(List<Sighting> own, Found inner) {
@@ -164,6 +170,54 @@ final class AttackGrouping {
         attack -> attack.sizeBeside(other).map(Sighting::estimate).orElse(0.0));
   }
 
+  /** A range lists an even spread as many prefixes near its threshold. This puts them together. */
+  private static List<Attack> joinCarpets(List<Attack> attacks) {
+    List<Attack> joined = new ArrayList<>(attacks);
+    joined.removeIf(Attack::isListedByRange);
+    List<Attack> sorted =
+        attacks.stream()
+            .filter(Attack::isListedByRange)
+            .sorted(Comparator.comparing(Attack::prefix, Prefix.WIDEST_FIRST_BY_ADDRESS))
+            .toList();
+    PrefixTree.split(sorted, Attack::prefix, 0)
+        .forEach(family -> joined.addAll(joinHalves(family)));
+    return joined;
+  }
+
+  /** A prefix is one attack if each of its halves is filled by one. Others inside it stay apart. */
+  private static List<Attack> joinHalves(List<Attack> sorted) {
+    Prefix cover = sorted.getFirst().prefix().coverWith(sorted.getLast().prefix());
+    List<Attack> found = new ArrayList<>();
+    List<Attack> inside = new ArrayList<>();
+    sorted.forEach(attack -> (attack.prefix().equals(cover) ? found : inside).add(attack));
+    boolean isListedWhole = !found.isEmpty();
+    List<Attack> filling = new ArrayList<>();
+    for (List<Attack> half : PrefixTree.split(inside, Attack::prefix, cover.length() + 1)) {
+      List<Attack> ofHalf = joinHalves(half);
+      ofHalf.stream()
+          .filter(attack -> fillsAHalfOf(cover, attack))
+          .findFirst()
+          .ifPresent(filling::add);
+      found.addAll(ofHalf);
+    }
+    if (filling.size() == 2 && !isListedWhole) {
+      found.removeIf(
+          attack -> filling.stream().anyMatch(part -> part.target().equals(attack.target())));
+      found.add(
+          Attack.on(Target.of(sorted.getFirst().target().field(), cover), List.of(), filling));
+    }
+    return found;
+  }
+
+  private static boolean fillsAHalfOf(Prefix whole, Attack attack) {
+    int bits = attack.prefix().length() - whole.length();
+    return bits == 1
+        || (bits == 2
+            && attack.totals().stream()
+                .filter(total -> total.query().isRange())
+                .anyMatch(total -> total.estimate() < NEAR_THRESHOLD * total.threshold()));
+  }
+
   private static List<Attack> joinNeighbours(List<Attack> attacks) {
     if (attacks.size() < NEIGHBOURS) {
       return attacks;
@@ -183,7 +237,7 @@ final class AttackGrouping {
 
   /** Each half of the cover must have a quarter of them, so that one outlier cannot widen it. */
   private static void join(List<Attack> sorted, List<Attack> into) {
-    Prefix cover = PrefixTree.cover(sorted.getFirst().prefix(), sorted.getLast().prefix());
+    Prefix cover = sorted.getFirst().prefix().coverWith(sorted.getLast().prefix());
     if (sorted.size() < NEIGHBOURS || cover.equals(sorted.getFirst().prefix())) {
       into.addAll(sorted);
       return;

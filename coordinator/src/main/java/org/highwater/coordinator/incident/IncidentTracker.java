@@ -152,9 +152,17 @@ final class IncidentTracker {
     /** For an attack that has spread, or has been narrowed down. */
     Optional<LiveIncident> continuedBy(Attack attack, KnownAlerts known) {
       List<LiveIncident> sharing =
-          attack
-              .directAlerts()
-              .flatMap(alert -> Stream.ofNullable(byDirectAlert.get(KnownAlerts.Name.of(alert))))
+          Stream.concat(
+                  attack
+                      .directAlerts()
+                      .flatMap(
+                          alert ->
+                              Stream.ofNullable(byDirectAlert.get(KnownAlerts.Name.of(alert)))),
+                  // A range lists other keys as a flood grows, so it may share no alert.
+                  unclaimed.stream()
+                      .filter(
+                          part ->
+                              attack.isListedByRange() && attack.target().covers(part.target())))
               .filter(incident -> incident.record.getMergedInto() == 0)
               .distinct()
               .sorted(Comparator.comparingLong(LiveIncident::number))

@@ -46,7 +46,7 @@ final class ListLabels implements AttackGrouping.Labels {
     Stream<String> around =
         IntStream.iterate(prefix.length(), length -> length >= 0, length -> length - 1)
             .boxed()
-            .flatMap(length -> Stream.ofNullable(sorted.get(PrefixTree.ancestor(prefix, length))))
+            .flatMap(length -> Stream.ofNullable(sorted.get(prefix.withLength(length))))
             .limit(1);
     return Stream.concat(inside, around).collect(Collectors.toSet());
   }

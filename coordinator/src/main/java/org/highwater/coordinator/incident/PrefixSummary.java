@@ -45,7 +45,7 @@ final class PrefixSummary {
           isListed
               ? first
               : new Part(
-                  PrefixTree.ancestor(first.prefix(), length),
+                  first.prefix().withLength(length),
                   sum(inner, Part::estimate),
                   sum(inner, Part::lower),
                   sum(inner, Part::upper)));

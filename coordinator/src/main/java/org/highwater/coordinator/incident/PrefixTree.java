@@ -12,25 +12,12 @@ import org.highwater.core.query.Prefix;
 final class PrefixTree {
   private PrefixTree() {}
 
-  static Prefix ancestor(Prefix prefix, int length) {
-    return new Prefix(prefix.v6(), prefix.high(), prefix.low(), length);
-  }
-
-  /** The longest prefix that covers two of one family. */
-  static Prefix cover(Prefix one, Prefix other) {
-    Prefix cover = one;
-    while (!cover.covers(other)) {
-      cover = ancestor(cover, cover.length() - 1);
-    }
-    return cover;
-  }
-
   /** Splits items that are sorted by address into those under each prefix of this length. */
   static <T> Collection<List<T>> split(List<T> items, Function<T, Prefix> prefixOf, int length) {
     return items.stream()
         .collect(
             Collectors.groupingBy(
-                item -> ancestor(prefixOf.apply(item), length),
+                item -> prefixOf.apply(item).withLength(length),
                 LinkedHashMap::new,
                 Collectors.toList()))
         .values();

@@ -72,8 +72,13 @@ record Sighting(
       double upper =
           Objects.requireNonNullElse(
               answer.unlistedUpper(), (1 + query.epsilon()) * answer.threshold());
+      List<Target> listed = query.isRange() ? List.copyOf(byTarget.keySet()) : List.of();
       for (String key : alerts.keySet()) {
         Target target = Target.of(query, List.of(key));
+        if (listed.stream().anyMatch(target::covers)) {
+          // A range does not bound a prefix around a listed one.
+          continue;
+        }
         byTarget.putIfAbsent(
             target,
             new Sighting(

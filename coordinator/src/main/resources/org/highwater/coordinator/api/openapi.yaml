@@ -1548,7 +1548,7 @@ components:
       required: [key, measure]
       properties:
         name: {type: string}
-        key: {type: array, items: {type: string, examples: [src_ip, dst_ip/24, dst_ip/24/56, dst_ip@customers, device, in_if, src_as, dst_as, out_if]}}
+        key: {type: array, items: {type: string, examples: [src_ip, dst_ip/24, dst_ip/24/56, dst_ip/16..32, dst_ip@customers, device, in_if, src_as, dst_as, out_if]}}
         measure:
           oneOf:
             - {enum: [bytes, packets]}

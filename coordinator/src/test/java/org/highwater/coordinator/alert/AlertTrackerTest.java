@@ -1,6 +1,7 @@
 package org.highwater.coordinator.alert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,9 +19,12 @@ import org.highwater.core.answer.Answer.Status;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AlertTrackerTest {
   private static final Query QUERY =
@@ -160,6 +164,63 @@ class AlertTrackerTest {
     tracker.accept(answer(1, Status.OK, IntStream.of(53)), DeviceSet.EMPTY);
     tracker.skipTo(2 + epochs);
     return new AlertTracker(RULE, QUERY, tracker.progress(), NO_OTHER_ANSWERS);
+  }
+
+  /** Each prefix is one epoch's only key. The rule asks for two epochs. */
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.0/19 10.0.32.0/19, 10.0.32.0/19",
+    "10.0.0.0/22 10.0.0.7/32, 10.0.0.7/32",
+    "10.0.0.7/32 10.0.0.7/32 10.0.0.0/22, 10.0.0.7/32",
+    "10.0.0.7/32 10.0.0.0/22, ''",
+    "10.0.0.0/19 10.0.64.0/19, ''"
+  })
+  void aKeyOfARangeContinuesItsSiblingOrAWiderKeyButNoNarrowerOne(String listed, String fired) {
+    Query range = QueryText.parse("SELECT dst_ip/16..32 HAVING bytes > 1 WITHIN 10%");
+    List<Answer> answers = new ArrayList<>();
+    AlertTracker.Evidence earlier =
+        new AlertTracker.Evidence() {
+          @Override
+          public boolean holdsForWholeNetwork(ListedKey key, Answer answer) {
+            return true;
+          }
+
+          @Override
+          public boolean isListedLater(String key) {
+            return false;
+          }
+
+          @Override
+          public Answer latestFinal(long epoch) {
+            return epoch < 0 ? null : answers.get((int) epoch);
+          }
+        };
+    AlertTracker tracker =
+        new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), earlier);
+    DeviceSet none = DeviceSet.EMPTY;
+    for (String prefix : listed.split(" ", -1)) {
+      List<ListedKey> keys = List.of(new ListedKey(List.of(prefix), 2, 1, 3));
+      answers.add(
+          new Answer(
+              1,
+              answers.size(),
+              0,
+              Status.OK,
+              null,
+              0,
+              false,
+              none,
+              none,
+              null,
+              1,
+              0.1,
+              1e-6,
+              keys));
+      tracker.accept(answers.getLast(), none);
+    }
+
+    assertThat(tracker.firing().stream().map(alert -> alert.track().getKey()).collect(joining(" ")))
+        .isEqualTo(fired);
   }
 
   @Test

@@ -3,9 +3,11 @@ package org.highwater.coordinator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
@@ -27,6 +29,7 @@ import org.highwater.state.message.RouteReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** From traffic, through answers with an error of 5% and alerts with a hold-down, to incidents. */
 class IncidentTrackerTest {
@@ -43,6 +46,7 @@ class IncidentTrackerTest {
       List.of("dst_ip", "dst_ip/24", "dst_ip/20", "dst_ip/16", "dst_ip@customers", "src_port");
   private IncidentTracker tracker = new IncidentTracker(List.of(), 0);
   private long epoch = 1_000;
+  private final Random random = new Random(1);
   private Map<String, RouteReport> routes = Map.of();
   private Map<String, String> refusals = Map.of();
 
@@ -122,6 +126,44 @@ class IncidentTrackerTest {
           new Flood(CARPET, step >= carpetAfter && step < carpetAfter + 10 ? 3_000 : 0));
     }
     assertThat(targets()).containsExactlyInAnyOrder(host, CARPET);
+  }
+
+  /** At four times the threshold each quarter hovers there, so the keys change in every epoch. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 400, 1_000, 1_600})
+  void aRangeNamesEachCarpetByExactlyItsPrefix(int amount) {
+    keys = List.of("dst_ip/16..32");
+    Flood background = new Flood(CUSTOMER.toString(), 20);
+    for (int trial = 0; trial < 40; trial++) {
+      tracker = new IncidentTracker(List.of(), 0);
+      firing.clear();
+      String carpet =
+          new Prefix(false, 0, CUSTOMER.low() + random.nextInt(1 << 16), 17 + trial % 10)
+              .toString();
+      run(1, background, new Flood(carpet, amount * random.nextDouble()));
+      run(4, background, new Flood(carpet, amount));
+      run(1, background, new Flood(carpet, amount * random.nextDouble()));
+      run(1, background);
+      assertThat(targets()).containsExactly(carpet);
+    }
+  }
+
+  @Test
+  void aHostKeepsItsNameThoughARangeListsItsFirstAndLastEpochsAsWiderPrefixes() {
+    keys = List.of("dst_ip/16..32");
+    Flood background = new Flood(CUSTOMER.toString(), 70);
+    run(1, background, new Flood(HOST, 70));
+    assertThat(targets()).doesNotContain(HOST).hasSize(1);
+    run(3, background, new Flood(HOST, 2_000));
+    run(1, background, new Flood(HOST, 70));
+    assertThat(targets()).containsExactly(HOST);
+  }
+
+  @Test
+  void aRangeKeepsAHostApartFromTheCarpetAroundItAndFromAnotherHost() {
+    keys = List.of("dst_ip/16..32");
+    run(3, new Flood(CARPET, 1_000), new Flood("198.18.17.7", 900), new Flood("198.18.17.5", 900));
+    assertThat(targets()).containsExactlyInAnyOrder(CARPET, "198.18.17.7", "198.18.17.5");
   }
 
   @Test
@@ -290,6 +332,22 @@ class IncidentTrackerTest {
     }
   }
 
+  /** The narrowest prefixes over the threshold, of hosts with these amounts. */
+  private void addNarrowest(Prefix prefix, Map<Prefix, Double> hosts, Map<String, Double> into) {
+    Map<Prefix, Double> inside = new HashMap<>(hosts);
+    inside.keySet().removeIf(host -> !prefix.covers(host));
+    double sum = inside.values().stream().mapToDouble(amount -> amount).sum();
+    int before = into.size();
+    if (sum > 100 && prefix.length() < 32) {
+      PrefixTree.split(List.copyOf(inside.keySet()), host -> host, prefix.length() + 1)
+          .forEach(
+              half -> addNarrowest(half.getFirst().withLength(prefix.length() + 1), inside, into));
+    }
+    if (into.size() == before && sum > 100) {
+      into.put(prefix.toString(), sum);
+    }
+  }
+
   private Answer answer(long query, KeyPart part, Flood... floods) {
     Map<String, Double> amounts = new TreeMap<>();
     for (Flood flood : floods) {
@@ -303,6 +361,13 @@ class IncidentTrackerTest {
             flood.amount() / hosts,
             Double::sum);
       }
+    }
+    if (part.isRange()) {
+      Map<Prefix, Double> hosts = new HashMap<>();
+      amounts.forEach(
+          (key, amount) -> hosts.put(prefix(key), amount * random.nextDouble(0.8, 1.2)));
+      amounts.clear();
+      addNarrowest(CUSTOMER, hosts, amounts);
     }
     List<ListedKey> listed =
         amounts.entrySet().stream()

@@ -1,6 +1,7 @@
 package org.highwater.core.bound;
 
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.RangeRounding;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 
@@ -81,6 +82,7 @@ public class ErrorBudgetAllocator {
   private final Threshold threshold;
   private final double epsilon;
   private final Envelope envelope;
+  private final boolean isRange;
 
   /** L in the proof: ln(1 / δ), plus the logarithm of the number of events in the union bound. */
   private final double logUnion;
@@ -114,8 +116,10 @@ public class ErrorBudgetAllocator {
     logUnion =
         Math.max(
             SumBound.MIN_LOG_UNION,
-            Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta()));
-    boolean thin = envelope.spread() > THIN_SPREAD;
+            Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.deltaOfEachLength()));
+    isRange = query.isRange();
+    // A range of prefixes has no use for slack.
+    boolean thin = isRange || envelope.spread() > THIN_SPREAD;
     tailPart = thin ? 2 * SumBound.TAIL_PART : SumBound.TAIL_PART;
     // The grid gives the central tilt's neighbour a quarter of its share of delta.
     double tail = thin ? tailPart * (1 + Math.log(4) / logUnion) : tailPart;
@@ -190,7 +194,21 @@ public class ErrorBudgetAllocator {
 
   /** The most keys that a switch keeps above its local threshold, for a share that stands alone. */
   public double mostKeysAlone() {
-    return 1 / slackFor(budgetPart * epsilon * threshold.value());
+    double budget = budgetPart * epsilon * threshold.value();
+    return isRange ? mostCountersOfRange(1, budget, threshold.value()) : 1 / slackFor(budget);
+  }
+
+  /** What a range takes if every sampled record of this traffic has a key of its own. */
+  public double mostCountersOfRange(double mass, double errorBudget, double thresholdAtLeast) {
+    return RangeRounding.counters(
+        mass / randomQuantum(errorBudget, variancePrice(thresholdAtLeast)),
+        mass / recordThreshold(thresholdAtLeast),
+        draws -> draws);
+  }
+
+  /** Whether its key is a range of prefixes, whose light keys are rounded and never dropped. */
+  public boolean isRange() {
+    return isRange;
   }
 
   /** What to price variance by, so that the answer stays within epsilon if switches fail. */

@@ -97,7 +97,7 @@ public final class SampledSumBound implements Bound {
   public SampledSumBound(Query query, SumNoise noise, SampledVolume matched, SampledVolume whole) {
     int strata = matched.strata().size();
     // Delta may be the least double, which no part can be taken of, and nothing divided by.
-    double logDelta = Math.log(query.delta());
+    double logDelta = Math.log(query.deltaOfEachLength());
     double logOdds = Math.log(SampledVolume.EVENTS * (strata + 1) / RANGES_PART) - logDelta;
     SampledVolume basis = query.threshold() instanceof Threshold.ShareOfTotal ? whole : matched;
     boolean share = query.threshold() instanceof Threshold.Share;

@@ -10,8 +10,10 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -68,11 +70,18 @@ public final class QueryJson {
   public static final List<String> EDITABLE =
       List.of("name", "threshold", "epsilon", "delta", "filter", "limit");
 
+  /** One length of a prefix, or a range of them. */
+  private static final String LENGTHS = "[0-9]{1,3}(?:\\.\\.[0-9]{1,3})?";
+
   private static final Pattern KEY_PART =
       Pattern.compile(
           "("
               + String.join("|", Field.labels())
-              + ")(?:/([0-9]{1,3})(?:/([0-9]{1,3}))?|@("
+              + ")(?:/("
+              + LENGTHS
+              + ")(?:/("
+              + LENGTHS
+              + "))?|@("
               + PrefixList.NAME
               + "))?");
 
@@ -138,6 +147,7 @@ public final class QueryJson {
     boolean isTotal = json.path("key").isArray() && json.get("key").isEmpty();
     List<KeyPart> key = isTotal ? List.of() : keyParts(json.get("key"), "key");
     Measure measure = measure(json.get("measure"));
+    checkRange(json, key, measure);
     Filter filter = FilterJson.parse(json.get("filter"), names);
     boolean leavesThreshold = Checks.isAbsent(json.get("threshold"));
     boolean leavesEpsilon = Checks.isAbsent(json.get("epsilon"));
@@ -310,8 +320,19 @@ public final class QueryJson {
     if (!field.isAddress()) {
       throw new InvalidQueryException(path, field.label() + " takes no prefix length");
     }
-    int v4Length = Integer.parseInt(part.group(2));
-    int v6Length = part.group(3) == null ? 2 * v4Length : Integer.parseInt(part.group(3));
+    int[] v4 = lengths(part.group(2));
+    int[] v6 =
+        part.group(3) == null
+            ? Arrays.stream(v4).map(length -> 2 * length).toArray()
+            : lengths(part.group(3));
+    int v4Length = v4[v4.length - 1];
+    int v6Length = v6[v6.length - 1];
+    if (v4.length != v6.length || v4[0] > v4Length || v6[0] > v6Length) {
+      throw new InvalidQueryException(
+          path,
+          "a range goes from the shortest length to the longest, for both families, as in %s/16..32 or %s/16..32/32..128"
+              .formatted(field.label(), field.label()));
+    }
     if (v4Length > 32 || v6Length > 128) {
       throw new InvalidQueryException(
           path,
@@ -319,7 +340,41 @@ public final class QueryJson {
               + field.label()
               + "/24/56");
     }
-    return KeyPart.prefix(field, v4Length, v6Length);
+    KeyPart longest = KeyPart.prefix(field, v4Length, v6Length);
+    return v4.length == 1 ? longest : longest.rangeFrom(v4[0], v6[0]);
+  }
+
+  private static int[] lengths(String text) {
+    return Arrays.stream(text.split("\\.\\.", -1)).mapToInt(Integer::parseInt).toArray();
+  }
+
+  /**
+   * A range of prefixes is the whole key of a sum, with one threshold and no more than a window.
+   */
+  private static void checkRange(JsonNode query, List<KeyPart> key, Measure measure) {
+    for (int i = 0; i < measure.items().size(); i++) {
+      if (measure.items().get(i).isRange()) {
+        throw new InvalidQueryException(
+            "measure.distinct[" + i + "]", "a range of prefixes can only be a key");
+      }
+    }
+    for (int i = 0; i < key.size(); i++) {
+      if (key.get(i).isRange() && (key.size() > 1 || measure.isDistinct())) {
+        throw new InvalidQueryException(
+            "key[" + i + "]",
+            "a range of prefixes must be the whole key of a sum of bytes or packets");
+      }
+    }
+    if (key.stream().noneMatch(KeyPart::isRange)) {
+      return;
+    }
+    for (String field : List.of("threshold.by_label", "limit", "early", "keep_days")) {
+      JsonNode given = query.at("/" + field.replace('.', '/'));
+      if (!given.isMissingNode() && !given.isNull() && !given.equals(BooleanNode.FALSE)) {
+        throw new InvalidQueryException(
+            field, "cannot go with a range of prefixes; use one length, such as dst_ip/24");
+      }
+    }
   }
 
   private static Measure measure(JsonNode node) {

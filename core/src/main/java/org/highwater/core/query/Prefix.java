@@ -49,6 +49,23 @@ public record Prefix(boolean v6, long high, long low, int length) {
     return length <= other.length && contains(other.v6, other.high, other.low);
   }
 
+  /** The prefix of another length at the same address. */
+  public Prefix withLength(int other) {
+    return new Prefix(v6, high, low, other);
+  }
+
+  /** The longest prefix that covers this one and another of its family. */
+  public Prefix coverWith(Prefix other) {
+    int lowZeros = Long.numberOfLeadingZeros(low ^ other.low);
+    int shared =
+        !v6
+            ? lowZeros - Integer.SIZE
+            : high == other.high
+                ? Long.SIZE + lowZeros
+                : Long.numberOfLeadingZeros(high ^ other.high);
+    return withLength(Math.min(shared, Math.min(length, other.length)));
+  }
+
   /** The address alone, as RFC 5952 writes it. */
   public String addressText() {
     if (v6 && high == 0 && low >>> 32 == 0xffff) {

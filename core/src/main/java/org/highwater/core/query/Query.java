@@ -55,6 +55,27 @@ public record Query(
     return windowEpochs > 1;
   }
 
+  /** Whether its key is a range of prefixes, which is then the key's only part. */
+  public boolean isRange() {
+    return !key.isEmpty() && key.getFirst().isRange();
+  }
+
+  /**
+   * The chance of error that a bound may divide among keys by their parts of the traffic. In a
+   * range of prefixes, all traffic is in one key of each length.
+   */
+  public double deltaOfEachLength() {
+    if (!isRange()) {
+      return delta;
+    }
+    KeyPart range = key.getFirst();
+    int lengths =
+        1
+            + Math.max(
+                range.v4Length() - range.shortest(false), range.v6Length() - range.shortest(true));
+    return Math.max(Double.MIN_VALUE, delta / lengths);
+  }
+
   /** Whether its epochs are rolled into a series. */
   public boolean isKept() {
     return keepDays > 0;

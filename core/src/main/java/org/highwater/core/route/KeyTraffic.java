@@ -136,7 +136,10 @@ public final class KeyTraffic {
   private boolean isWhole(Field address) {
     return query.key().stream()
         .anyMatch(
-            part -> part.field() == address && part.v4Length() == 32 && part.v6Length() == 128);
+            part ->
+                part.field() == address
+                    && part.shortest(false) == 32
+                    && part.shortest(true) == 128);
   }
 
   private static String fieldOf(KeyPart part) {

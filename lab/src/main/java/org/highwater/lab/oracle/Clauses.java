@@ -1,5 +1,8 @@
 package org.highwater.lab.oracle;
 
+import static java.util.Objects.requireNonNull;
+
+import inet.ipaddr.IPAddress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -18,6 +21,39 @@ import org.highwater.core.answer.Rank;
  */
 public final class Clauses {
   private Clauses() {}
+
+  /**
+   * Tells which prefixes of a range contain a listed one. A prefix that is due to be listed is
+   * excused by that alone. One inside a listed prefix contains none, so the same rule finds a
+   * listing that is too wide.
+   */
+  private static final class Nesting {
+    /** Of each prefix that strictly contains a listed one, its family and its bits as text. */
+    private final Set<String> around = new HashSet<>();
+
+    /**
+     * @param wellFormed other listed keys are passed over
+     */
+    Nesting(Set<List<Object>> listed, Set<List<Object>> wellFormed) {
+      for (List<Object> key : listed) {
+        String bits = wellFormed.contains(key) ? bitsOf(key) : "";
+        for (int length = 1; length < bits.length(); length++) {
+          around.add(bits.substring(0, length));
+        }
+      }
+    }
+
+    boolean containsListed(List<Object> key) {
+      return !around.isEmpty() && around.contains(bitsOf(key));
+    }
+
+    private static String bitsOf(List<Object> key) {
+      String text = (String) key.getFirst();
+      IPAddress address = requireNonNull(Projection.addressOf(text));
+      int length = Integer.parseInt(text.substring(text.indexOf('/') + 1));
+      return (address.isIPv6() ? "6" : "4") + address.toBinaryString().substring(0, length);
+    }
+  }
 
   /** Empty if the answer is true to the bound that it states. */
   public static List<String> faults(Answer answer, Truth truth) {
@@ -76,6 +112,10 @@ public final class Clauses {
                 .formatted(entry.key(), value, entry.lower(), entry.upper()));
       }
     }
+    Nesting nesting = new Nesting(truth.isNested() ? listed : Set.of(), truth.values().keySet());
+    listed.stream()
+        .filter(nesting::containsListed)
+        .forEach(key -> faults.add(key + " contains another listed prefix"));
     Double unlistedUpper = answer.unlistedUpper();
     truth
         .values()
@@ -84,7 +124,10 @@ public final class Clauses {
               double threshold = truth.thresholdOf(key);
               double most =
                   unlistedUpper == null ? (1 + answer.epsilon()) * threshold : unlistedUpper;
-              if (value > most && known.test(key) && !listed.contains(key)) {
+              if (value > most
+                  && known.test(key)
+                  && !listed.contains(key)
+                  && !nesting.containsListed(key)) {
                 faults.add(
                     key
                         + " is left out at "

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The counting for one question, in two passes over the traffic. The first adds every record to the
  * bucket of its key, which gives an upper bound on each key in fixed memory. The second counts
  * exactly the keys of the buckets that reached the threshold, and those that were asked about.
+ *
+ * <p>For a range of prefixes, buckets go by the shortest length. Keys are counted at the longest,
+ * and then added up again for each shorter one.
  *
  * <p>Each thread passes its own number, and writes to its own tables.
  */
@@ -40,6 +45,9 @@ final class ExactCount {
   private Matcher matcher;
   private Projection key;
   private @Nullable Projection item;
+
+  /** Of a range, the key at each length from the longest to the shortest. Otherwise empty. */
+  private final List<Projection> lengths = new ArrayList<>();
 
   private boolean @Nullable [] wanted;
   private @Nullable Long total;
@@ -72,6 +80,19 @@ final class ExactCount {
     query = question.query();
     this.own = own;
     use(lists);
+    if (query.isRange()) {
+      KeyPart range = query.key().getFirst();
+      for (int v4 = range.v4Length(), v6 = range.v6Length();
+          v4 >= range.shortest(false) || v6 >= range.shortest(true);
+          v4--, v6--) {
+        KeyPart part =
+            KeyPart.prefix(
+                range.field(),
+                Math.max(v4, range.shortest(false)),
+                Math.max(v6, range.shortest(true)));
+        lengths.add(new Projection(List.of(part), lists));
+      }
+    }
     inBytes = query.measure().kind() == Measure.Kind.BYTES;
     threshold = query.threshold().stated();
     floor = floor();
@@ -103,9 +124,11 @@ final class ExactCount {
   void take(int thread, Flow flow) {
     if (matcher.matches(flow)) {
       long print = key.fingerprint(flow);
+      int bucket =
+          (int) (lengths.isEmpty() ? print : lengths.getLast().fingerprint(flow)) & bucketMask;
       if (wanted == null) {
-        bound(thread, flow, (int) print & bucketMask);
-      } else if (wanted[(int) print & bucketMask]) {
+        bound(thread, flow, bucket);
+      } else if (wanted[bucket]) {
         count(thread, flow, print);
       }
     }
@@ -144,7 +167,7 @@ final class ExactCount {
           (item == null ? bounds[bucket] : requireNonNull(recordsSeen).get(bucket)) >= floor;
     }
     for (List<Object> asked : question.keys()) {
-      key.fingerprint(asked)
+      (lengths.isEmpty() ? key.fingerprint(asked) : lengths.getLast().fingerprintAround(asked))
           .ifPresent(print -> requireNonNull(wanted)[(int) print & bucketMask] = true);
     }
   }
@@ -180,15 +203,37 @@ final class ExactCount {
     }
     Map<List<Object>, Long> values = new HashMap<>();
     Map<List<Object>, Double> thresholds = new HashMap<>();
+    noteAll(key, all, values, thresholds);
+    Counts narrower = all;
+    for (Projection length : lengths) {
+      narrower = addedUp(narrower, length);
+      noteAll(length, narrower, values, thresholds);
+    }
+    return new Truth(total, threshold, values, thresholds, query.isRange());
+  }
+
+  private static Counts addedUp(Counts narrower, Projection wider) {
+    Counts sums = new Counts();
+    for (Count count : narrower.values()) {
+      count.key = wider;
+      sums.merge(wider.fingerprint(count.example), count, ExactCount::merged);
+    }
+    return sums;
+  }
+
+  private void noteAll(
+      Projection by,
+      Counts all,
+      Map<List<Object>, Long> values,
+      Map<List<Object>, Double> thresholds) {
     for (Count count : all.values()) {
       if (valueOf(count) >= floor) {
         note(count.key.key(count.example), count, values, thresholds);
       }
     }
     for (List<Object> asked : question.keys()) {
-      key.fingerprint(asked).ifPresent(print -> note(asked, all.get(print), values, thresholds));
+      by.fingerprint(asked).ifPresent(print -> note(asked, all.get(print), values, thresholds));
     }
-    return new Truth(total, threshold, values, thresholds);
   }
 
   private void note(

@@ -64,6 +64,6 @@ public final class PlantedCheck {
   }
 
   private static boolean keepsFirstOctet(KeyPart part) {
-    return part.field().isAddress() && part.v4Length() >= 8;
+    return part.field().isAddress() && part.shortest(false) >= 8;
   }
 }

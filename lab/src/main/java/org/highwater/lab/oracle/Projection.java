@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a record that a key or an item is. Projections are told apart by 64-bit fingerprints.
@@ -63,7 +64,7 @@ final class Projection {
       } else if (!parts[i].field().isAddress() && key.get(i) instanceof Number number) {
         print = with(print, number.longValue());
       } else if (parts[i].field().isAddress() && key.get(i) instanceof String text) {
-        IPAddress address = new IPAddressString(text.replaceFirst("/.*", "")).getAddress();
+        IPAddress address = addressOf(text);
         if (address == null) {
           return OptionalLong.empty();
         }
@@ -77,6 +78,21 @@ final class Projection {
       }
     }
     return OptionalLong.of(print);
+  }
+
+  /** Of the prefix around a listed one, if the one part is an address. */
+  OptionalLong fingerprintAround(List<Object> key) {
+    IPAddress address = key.size() == 1 ? addressOf(key.getFirst().toString()) : null;
+    if (address == null) {
+      return OptionalLong.empty();
+    }
+    ByteBuffer bits = ByteBuffer.wrap(Arrays.copyOf(address.getBytes(), 16));
+    return OptionalLong.of(
+        withAddress(0, parts[0], address.isIPv6(), bits.getLong(0), bits.getLong(8)));
+  }
+
+  static @Nullable IPAddress addressOf(String text) {
+    return new IPAddressString(text.replaceFirst("/.*", "")).getAddress();
   }
 
   /** As an answer would list the record's key. */

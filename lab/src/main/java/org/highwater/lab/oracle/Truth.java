@@ -11,12 +11,22 @@ import org.jspecify.annotations.Nullable;
  * @param values of every key at or above the threshold, and of every key that was asked about. A
  *     key that was asked about is absent only if it is not written as the contract says
  * @param ownThresholds for a threshold by label, of those keys that have any traffic
+ * @param isNested whether the keys are a range of prefixes, so that some contain others
  */
 public record Truth(
     @Nullable Long total,
     double threshold,
     Map<List<Object>, Long> values,
-    Map<List<Object>, Double> ownThresholds) {
+    Map<List<Object>, Double> ownThresholds,
+    boolean isNested) {
+  public Truth(
+      @Nullable Long total,
+      double threshold,
+      Map<List<Object>, Long> values,
+      Map<List<Object>, Double> ownThresholds) {
+    this(total, threshold, values, ownThresholds, false);
+  }
+
   public Truth(@Nullable Long total, double threshold, Map<List<Object>, Long> values) {
     this(total, threshold, values, Map.of());
   }

@@ -30,6 +30,7 @@ import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
+import org.highwater.core.query.ShortestLengths;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.query.WideRange;
 import org.highwater.wire.message.HashSecret;
@@ -350,7 +351,11 @@ public final class PlanCodec {
   }
 
   private static PlanEntry.Part encodePart(KeyPart part) {
-    return PlanEntry.Part.newBuilder()
+    PlanEntry.Part.Builder encoded = PlanEntry.Part.newBuilder();
+    if (part.isRange()) {
+      encoded.setV4Shortest(part.shortest(false)).setV6Shortest(part.shortest(true));
+    }
+    return encoded
         .setField(part.field().ordinal())
         .setV4Length(part.v4Length())
         .setV6Length(part.v6Length())
@@ -362,7 +367,14 @@ public final class PlanCodec {
   private static KeyPart decodePart(PlanEntry.Part part) {
     Field field = constant(Field.values(), part.getField());
     return new KeyPart(
-        field, part.getV4Length(), part.getV6Length(), part.getAsPrefix(), part.getList());
+        field,
+        part.getV4Length(),
+        part.getV6Length(),
+        part.getAsPrefix(),
+        part.getList(),
+        part.hasV4Shortest()
+            ? new ShortestLengths(part.getV4Shortest(), part.getV6Shortest())
+            : null);
   }
 
   private static PlanEntry.InList encodeCondition(ListCondition condition) {

@@ -48,6 +48,9 @@ final class ErrorBudget {
   /** Enough to make any error budget the largest there is. */
   private static final int MAX_DOUBLINGS = 100;
 
+  /** By then its step has grown 4,096 times, unless variance has no price that it could pay. */
+  private static final int DOUBLINGS_TO_DROP_A_RANGE = 24;
+
   /**
    * Early reports leave the rest of the error budget for rounding at the close. It is just above
    * the part that eviction passes may spend.
@@ -394,6 +397,9 @@ final class ErrorBudget {
    *     random and without bias, which costs variance
    */
   long quantum(int slot, double part) {
+    if (slots[slot].isRange()) {
+      return quantumOfRange(slot, part);
+    }
     double errorBudget = unspent(slot, part);
     long downwardStep = 1 + (long) ErrorBudgetAllocator.slackFor(errorBudget);
     long randomStep =
@@ -401,6 +407,20 @@ final class ErrorBudget {
     // Rounding down reports nothing below the quantum, so it is worth more at the same size.
     // No measurement is recorded for the factor. SumCost, in admission, assumes the same one.
     return randomStep > 1.5 * downwardStep ? -Math.min(randomStep, 1L << 52) : downwardStep;
+  }
+
+  /**
+   * The same for a range of prefixes, for {@link OrderedRounding}. Rounding down would take from
+   * every address of a prefix, so it is used only once degrading has failed, to get down to
+   * nothing.
+   */
+  private long quantumOfRange(int slot, double part) {
+    if (doublings[slot] >= DOUBLINGS_TO_DROP_A_RANGE) {
+      return MAX_SLACK;
+    }
+    double step =
+        ErrorBudgetAllocator.randomQuantum(unspent(slot, part), network.variancePrice(slot));
+    return step >= 2 ? -(long) Math.min(step, EntryValue.MAX_SAMPLING_THRESHOLD) : 1;
   }
 
   /** Returns the {@link #quantum} for reports before the close. */
@@ -417,7 +437,7 @@ final class ErrorBudget {
    * Records one rounding of all the measurement's counts.
    *
    * @param quantum as {@link #quantum} gave it, or 0 if nothing was rounded
-   * @param lost the most that rounding down took from one count
+   * @param lost the most that rounding down took from one count, or from a range's together
    */
   void spendOnRounding(int slot, long quantum, long lost) {
     if (quantum != 0) {

@@ -9,6 +9,7 @@ import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.plan.RangeRounding;
 
 /**
  * Frees counters by removing keys with small counts (<em>light</em> keys) from the sum tables, as
@@ -23,6 +24,9 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
  *       <em>eviction threshold</em> is lifted to it or dropped, at random and without bias, and is
  *       then held like any other. That is declared as variance.
  * </ul>
+ *
+ * <p>Neither suits a range of prefixes, where the errors of a prefix's addresses add up. Its light
+ * keys get an {@link OrderedRounding}.
  *
  * <p>"Sums" in docs/accuracy.md has the proof, and journal/light-keys.md compares the two ways.
  */
@@ -167,16 +171,25 @@ final class Evictor implements SumTable.InsertPolicy {
           tables.entriesOf(slot) > FEW_ENTRIES
               || buckets[slot] != null
               || errorBudget.isDegraded(slot);
-      lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
+      lightUpTo[slot] =
+          !worthIt
+              ? 0
+              : slots[slot].isRange()
+                  ? Math.abs(errorBudget.quantum(slot, RangeRounding.EVICTION_PART)) - 1
+                  : choose(slot, hard);
     }
     long[] light = new long[slots.length];
     int[] entries = new int[slots.length];
     tables.forEach(table -> addLight(table, light, entries));
+    long[] stepsOfRanges = new long[slots.length];
     for (int slot = 0; slot < slots.length; slot++) {
-      if (errorBudget.evictionThreshold(slot) == 0) {
+      if (slots[slot].isRange()) {
+        stepsOfRanges[slot] = prepareRounding(slot, light[slot], entries[slot]);
+      } else if (errorBudget.evictionThreshold(slot) == 0) {
         prepareDropping(slot, light[slot], entries[slot]);
       }
     }
+    roundRanges(stepsOfRanges);
     tables.forEach(this::clearOut);
   }
 
@@ -375,6 +388,33 @@ final class Evictor implements SumTable.InsertPolicy {
       refill(slot);
     }
     lightUpTo[slot] = undercount(slot);
+  }
+
+  /**
+   * The same for a range of prefixes. Returns the step that the budget pays for, or 0 if it would
+   * free too few. Every rounding costs its whole variance, so the budget is saved until then.
+   */
+  private long prepareRounding(int slot, long light, int entries) {
+    long step = lightUpTo[slot] + 1;
+    if (step > EntryValue.MAX_SAMPLING_THRESHOLD) {
+      errorBudget.spendOnEviction(slot, light);
+      return 0;
+    }
+    lightUpTo[slot] = 0;
+    double wanted =
+        errorBudget.isDegraded(slot) ? 0 : RangeRounding.LEAST_FREED_PART * tables.entriesOf(slot);
+    return entries - light / step > wanted ? step : 0;
+  }
+
+  /**
+   * @param steps by slot, the most that the budget pays for; 0 for a slot that is left alone
+   */
+  private void roundRanges(long[] steps) {
+    OrderedRounding.refine(tables, steps);
+    for (int slot = 0; slot < steps.length; slot++) {
+      errorBudget.spendOnRounding(slot, -steps[slot], 0);
+    }
+    tables.forEach(table -> OrderedRounding.apply(table, steps, true, random));
   }
 
   /** Adds up, by slot, the counts that may go, and how many they are. */

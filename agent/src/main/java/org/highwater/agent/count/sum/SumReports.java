@@ -295,6 +295,10 @@ final class SumReports {
   /** Turns counts into quanta, and chains those above 0. Returns each slot's first, plus 1. */
   private char[] round(SumTable table, long[] quanta, long[] lost) {
     char[] first = new char[slots.length];
+    long[] stepsOfRanges = new long[slots.length];
+    Arrays.setAll(stepsOfRanges, slot -> slots[slot].isRange() ? Math.max(0, -quanta[slot]) : 0);
+    // This leaves whole multiples, which the rounding below does not change.
+    OrderedRounding.apply(table, stepsOfRanges, false, random);
     long seed = random.nextLong();
     for (int entry = 0; entry < table.size(); entry++) {
       int slot = table.slot(entry);
@@ -304,7 +308,8 @@ final class SumReports {
         quantum = -quantum;
         count += Math.multiplyHigh(Hashing.draw(seed, entry) >>> 1, 2 * quantum);
       } else if (quantum > 0) {
-        lost[slot] = Math.max(lost[slot], count < quantum ? count : count % quantum);
+        long rest = count < quantum ? count : count % quantum;
+        lost[slot] = slots[slot].isRange() ? lost[slot] + rest : Math.max(lost[slot], rest);
       }
       if (quantum > 0 && count >= quantum) {
         table.setValue(entry, count / quantum);

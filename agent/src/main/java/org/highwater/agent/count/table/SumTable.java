@@ -240,7 +240,7 @@ public final class SumTable {
     return size;
   }
 
-  int entriesOf(int slot) {
+  public int entriesOf(int slot) {
     return entriesOfSlot[slot];
   }
 

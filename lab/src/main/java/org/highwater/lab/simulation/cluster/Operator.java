@@ -37,6 +37,7 @@ public final class Operator {
   private long assessedVersion = Timeline.START_MS;
   private boolean awaitsSwitches = true;
   private boolean keepsSums;
+  private boolean asksForRanges;
 
   public Operator(SimulatedCluster cluster, SplittableRandom random) {
     this.cluster = cluster;
@@ -52,6 +53,12 @@ public final class Operator {
   /** Has each of its sums without a window keep a series. */
   Operator keepingSums() {
     keepsSums = true;
+    return this;
+  }
+
+  /** Has ranges of prefixes among its standing queries. */
+  Operator askingForRanges() {
+    asksForRanges = true;
     return this;
   }
 
@@ -77,6 +84,12 @@ public final class Operator {
     if (cluster.scenario == Scenario.TOTALS_AND_RANKS) {
       for (Question standing :
           List.of(Question.TOTAL, Question.TOTAL_OVER_A_WINDOW, Question.RANKS_OVER_A_WINDOW)) {
+        timeline.after(1_500, () -> submit(standing, false));
+      }
+    }
+    if (asksForRanges) {
+      for (Question standing :
+          List.of(Question.RANGE, Question.ABSOLUTE_RANGE, Question.RANGE_OVER_A_WINDOW)) {
         timeline.after(1_500, () -> submit(standing, false));
       }
     }

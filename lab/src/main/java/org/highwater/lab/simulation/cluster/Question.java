@@ -55,6 +55,14 @@ public enum Question {
           + "'window_seconds':15"),
   RANKS_OVER_A_WINDOW(
       "'key':['src_ip'],'measure':'bytes','threshold':{'share':0.01},'epsilon':0.25,'limit':10,"
+          + "'window_seconds':15"),
+
+  // The lab's oracle counts these, since their keys nest.
+  RANGE("'key':['dst_ip/4..32'],'measure':'bytes','threshold':{'share':0.05},'epsilon':0.2"),
+  ABSOLUTE_RANGE(
+      "'key':['src_ip/24..32'],'measure':'bytes','threshold':{'absolute':60000},'epsilon':0.25"),
+  RANGE_OVER_A_WINDOW(
+      "'key':['dst_ip/4..32'],'measure':'bytes','threshold':{'share':0.08},'epsilon':0.25,"
           + "'window_seconds':15");
 
   static final String LIST = "sources";

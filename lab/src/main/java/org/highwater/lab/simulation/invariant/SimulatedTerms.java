@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.score.Usage;
@@ -25,6 +27,7 @@ import org.highwater.lab.oracle.Truth;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.cluster.Traffic;
 import org.highwater.lab.simulation.cluster.Traffic.Flow;
 import org.highwater.lab.simulation.cluster.Uplinks;
 import org.highwater.lab.simulation.fault.Fault;
@@ -223,7 +226,32 @@ record SimulatedTerms(Evidence run) implements Terms {
 
   @Override
   public List<Truth> truths(CountedReports reports, List<Oracle.Claim> claims) {
-    return claims.stream().map(claim -> truthOf(claim.answer(), reports)).toList();
+    return claims.stream()
+        .map(
+            claim ->
+                claim.query().isRange()
+                    ? truthOfRange(claim, reports)
+                    : truthOf(claim.answer(), reports))
+        .toList();
+  }
+
+  private Truth truthOfRange(Oracle.Claim claim, CountedReports reports) {
+    var asked = org.highwater.lab.oracle.Question.about(claim.query(), claim.answer());
+    return new Oracle(this::play, 0).truths(reports, List.of(asked)).getFirst();
+  }
+
+  /** The ranges read only addresses and bytes. */
+  private void play(int device, long epoch, Consumer<RecordBatch> consumer) {
+    RecordBatch batch = new RecordBatch();
+    for (Traffic.Flow flow : run.cluster.traffic.flows(device, epoch)) {
+      batch.add(
+          flow.timeMs(), 0, flow.source(), 0, flow.destination(), 0, flow.packets(), flow.bytes());
+      if (batch.isFull()) {
+        consumer.accept(batch);
+        batch.size = 0;
+      }
+    }
+    consumer.accept(batch);
   }
 
   /** It has the listed keys, and each other that is large enough to be listed or to outrank one. */

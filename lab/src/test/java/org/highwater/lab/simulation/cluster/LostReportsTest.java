@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.check.Findings;
@@ -97,11 +98,30 @@ class LostReportsTest {
         .allMatch(answer -> answer.status() == Answer.Status.OK);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void aRangeOfPrefixesIsExtendedTwiceAndStaysTrue(long seed) {
+    start(Scenario.STANDARD, Operator::askingForRanges, seed);
+    cluster.switches.get(2).pause(31_000);
+    awaitTheFirstAnswers();
+    loseTheReportOfSwitch1(false);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 27_000 + Epochs.REVISION_MS);
+
+    assertThat(lastRevisions())
+        .hasSize(6)
+        .allMatch(answer -> answer.revision() == 2 && answer.epsilon() < 100);
+    assertThatEveryAnswerIsTrue();
+  }
+
   private void start(long seed) {
+    start(Scenario.WINDOWS, UnaryOperator.identity(), seed);
+  }
+
+  private void start(Scenario scenario, UnaryOperator<Operator> asking, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    cluster = new SimulatedCluster(Scenario.WINDOWS, timeline, random.split());
+    cluster = new SimulatedCluster(scenario, timeline, random.split());
     faults = new Faults(cluster, List.of(FaultKind.NUDGE_CLOCK), random.split());
-    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    asking.apply(new Operator(cluster, random.split())).workUntil(Timeline.START_MS);
     timeline.runUntil(Epochs.closeMs(EPOCH) - 4_000);
     cluster.switches.get(0).pause(20_000);
   }
