@@ -38,6 +38,7 @@ import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
+import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.EarlyReport;
@@ -235,8 +236,16 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       heldSeals.put(frameEpoch, frame);
     } else {
       uplink.setAside(meter.queuedBytes());
-      uplink.enqueue(frameEpoch, frame, sealed);
+      enqueue(frameEpoch, frame, sealed);
     }
+  }
+
+  private void enqueue(long frameEpoch, byte[] frame, boolean sealed) {
+    EpochTrailer seal = sealed ? FrameHead.read(frame).seal() : null;
+    if (seal != null && seal.isPartial()) {
+      uplink.noteIncomplete(frameEpoch);
+    }
+    uplink.enqueue(frameEpoch, frame, sealed);
   }
 
   private boolean isSettled(long sealed) {
@@ -264,7 +273,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         problem = source.problem();
       }
       stats.released(clock.unixMs() - Epochs.closeMs(held.getKey()), problem);
-      uplink.enqueue(held.getKey(), frame, true);
+      enqueue(held.getKey(), frame, true);
     }
   }
 

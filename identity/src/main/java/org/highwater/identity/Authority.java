@@ -155,6 +155,12 @@ public final class Authority {
    *     n
    */
   public Credentials issueSwitch(int id, int maxSamplingRate, Path into) throws IOException {
+    return issueSwitch(id, false, maxSamplingRate, into);
+  }
+
+  /** The same, or for the standby collector of that switch's router. */
+  public Credentials issueSwitch(int id, boolean isStandbyCollector, int maxSamplingRate, Path into)
+      throws IOException {
     if (maxSamplingRate < 1 || maxSamplingRate > MAX_SAMPLING_RATE) {
       throw new IllegalArgumentException("a sampling rate lies in 1-" + MAX_SAMPLING_RATE);
     }
@@ -162,7 +168,12 @@ public final class Authority {
       throw new IllegalArgumentException("a switch's id lies in 0-" + (DeviceSet.ID_LIMIT - 1));
     }
     String role = maxSamplingRate == 1 ? "switch" : "switch-sampled-" + maxSamplingRate;
-    return issue(role, "switch-" + id, List.of(), into, KeyPurposeId.id_kp_clientAuth);
+    return issue(
+        role,
+        Identity.switchName(id, isStandbyCollector),
+        List.of(),
+        into,
+        KeyPurposeId.id_kp_clientAuth);
   }
 
   /**
@@ -202,7 +213,12 @@ public final class Authority {
     String kept = old.identity().name() + "-" + old.identity().serial().toString(16) + ".old";
     DurableFiles.write(into.resolve(kept), Files.readAllBytes(certificateFile));
     return switch (old.identity().role()) {
-      case SWITCH -> issueSwitch(old.identity().switchId(), maxSamplingRate, into);
+      case SWITCH ->
+          issueSwitch(
+              old.identity().switchId(),
+              old.identity().isStandbyCollector(),
+              maxSamplingRate,
+              into);
       case COORDINATOR -> issueCoordinator(old.identity().name(), old.hosts(), into);
     };
   }

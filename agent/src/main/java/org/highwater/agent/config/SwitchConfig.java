@@ -110,6 +110,9 @@ public record SwitchConfig(
     Setting from = source.apply("from");
     boolean isFile = !from.text().equals("-") && !from.text().contains("://");
     Identity identity = identity(credentials.get("certificate"));
+    if (identity.isStandbyCollector()) {
+      checkForStandby(from);
+    }
     PemFiles.checked(
         root.get("tls").get("authority"), credentials.get("certificate"), credentials.get("key"));
     return new SwitchConfig(
@@ -129,6 +132,16 @@ public record SwitchConfig(
   /** Throws {@link ConfigException} if no switch could start with these keys of {@code source}. */
   public static void checkSource(Setting source) {
     checkedOptions(RemovedKeys.refuseIn(source)::get, source);
+  }
+
+  /**
+   * Either collector's report may count, so each must know when it lacks some of the traffic. A
+   * listener does, by the exports' sequence numbers. A capture of an idle link does not.
+   */
+  public static void checkForStandby(Setting from) {
+    if (!from.text().matches("(sflow|ipfix|netflow)://.*")) {
+      throw from.wrong("a standby collector needs sflow://, ipfix:// or netflow://");
+    }
   }
 
   private static SourceOptions checkedOptions(Function<String, Setting> source, Setting blamed) {

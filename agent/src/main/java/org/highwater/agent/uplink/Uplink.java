@@ -117,6 +117,9 @@ public final class Uplink implements Connection.Listener {
 
   private boolean hasRival;
 
+  /** Every holder is told, since one may be the home of the router's other collector. */
+  private long incompleteEpoch;
+
   /** The other process of this switch that was heard last, and when that was. */
   private @Nullable HeardIncarnation rival;
 
@@ -166,6 +169,11 @@ public final class Uplink implements Connection.Listener {
       noteSeal();
     }
     sendFrames(clock.monotonicMs());
+  }
+
+  /** Tells that the switch has no whole report of that epoch. */
+  public void noteIncomplete(long epoch) {
+    incompleteEpoch = epoch;
   }
 
   void noteSeal() {
@@ -398,6 +406,7 @@ public final class Uplink implements Connection.Listener {
       return true;
     } else if (route != home) {
       return probe
+          || route.status.getIncompleteEpoch() != incompleteEpoch
           || (passedMs >= StatusSchedule.WATCHFUL_MS
               && (isUnsettled(now) || sender.isHeldUpFor(TimeBudget.SILENCE_MS, now)));
     }
@@ -484,6 +493,7 @@ public final class Uplink implements Connection.Listener {
         .status()
         .setHome(route == home)
         .setReturning(returned)
+        .setIncompleteEpoch(incompleteEpoch)
         .setOldestUndeliveredEpoch(sender.oldestUndeliveredEpoch())
         .setBackfillBytes(sender.uncreditedBytes());
   }
@@ -630,6 +640,7 @@ public final class Uplink implements Connection.Listener {
     disconnect();
     beganMs = clock.monotonicMs();
     hasRival = false;
+    incompleteEpoch = 0;
     rival = null;
     buffer.clear();
     sender = new Sender(clock, pacer, buffer);

@@ -10,14 +10,15 @@ import org.highwater.wire.tls.Identity;
 
 /**
  * The last frames of reports that may count only if another process of their switch, which has gone
- * silent, turns out to be dead. Each switch has at most a send buffer of them.
+ * silent, turns out to be dead, and those of partial reports whose router's other collector may yet
+ * deliver. Each switch has at most a send buffer of them.
  */
 final class HeldSeals {
   /** What one costs beside its frame, and so the bound on their number. */
   private static final int OVERHEAD_BYTES = 1_000;
 
   @SuppressWarnings("ArrayRecordComponent")
-  record Seal(Identity from, long incarnation, long epoch, byte[] frame) {}
+  record Seal(Identity from, long incarnation, long epoch, boolean isPartial, byte[] frame) {}
 
   private final Map<Integer, List<Seal>> byDevice = new TreeMap<>();
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
  * so it is taken for dead once it has been silent for as long as a late report is awaited. A switch
  * is told when its rival ran, and says so again to a coordinator that has restarted.
+ *
+ * <p>A router's standby collector runs beside its first one by design, so each has a <em>slot</em>
+ * of its own, and only the incarnations of one slot can be rivals.
  */
 final class Incarnations {
   static final String PROBLEM =
@@ -94,10 +97,13 @@ final class Incarnations {
   }
 
   /** The one that was heard last is at the end. */
-  private final Int2ObjectMap<List<Run>> byDevice = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<List<Run>> bySlot = new Int2ObjectOpenHashMap<>();
 
   /** The switches that have a rival, or also another home, and of which peers are to be told. */
   private final BitSet suspects = new BitSet();
+
+  /** The suspects take turns, since a fleet with standby collectors can have thousands. */
+  private int lastTold = -1;
 
   private final LongSupplier listenedMs;
 
@@ -112,7 +118,7 @@ final class Incarnations {
    * @param connects whether it is the first status of a connection
    */
   void hear(Identity from, SwitchStatus status, boolean connects, long now) {
-    List<Run> runs = byDevice.computeIfAbsent(from.switchId(), _ -> new ArrayList<>(1));
+    List<Run> runs = bySlot.computeIfAbsent(slotOf(from), _ -> new ArrayList<>(1));
     Run run = take(runs, from, status, now);
     if (connects) {
       run.comebacks += run.connectedLast ? 0 : 1;
@@ -133,22 +139,46 @@ final class Incarnations {
   /** What has been heard here of the suspects since the last call, as far as it fits. */
   List<HeardIncarnation> takeNews(long now) {
     List<HeardIncarnation> news = new ArrayList<>();
-    for (int id = suspects.nextSetBit(0);
-        id >= 0 && news.size() < NEWS_AT_ONCE;
-        id = suspects.nextSetBit(id)) {
-      suspects.clear(id);
-      for (Run run : byDevice.getOrDefault(id, List.of())) {
-        if (run.hasNews) {
-          run.hasNews = false;
-          news.add(run.describe(now));
+    while (!suspects.isEmpty() && news.size() < NEWS_AT_ONCE) {
+      int next = suspects.nextSetBit(lastTold + 1);
+      lastTold = next < 0 ? suspects.nextSetBit(0) : next;
+      suspects.clear(lastTold);
+      for (int slot = slotOf(lastTold, false); slot <= slotOf(lastTold, true); slot++) {
+        for (Run run : bySlot.getOrDefault(slot, List.of())) {
+          if (run.hasNews) {
+            run.hasNews = false;
+            news.add(run.describe(now));
+          }
         }
       }
     }
     return news;
   }
 
+  static int slotOf(Identity from) {
+    return slotOf(from.switchId(), from.isStandbyCollector());
+  }
+
+  static int slotOf(int device, boolean isStandbyCollector) {
+    return 2 * device + (isStandbyCollector ? 1 : 0);
+  }
+
+  /**
+   * Whether an incarnation of that slot may have been running when the epoch began, and so measures
+   * it. Every holder hears of each one shortly before a close.
+   */
+  boolean ranAtStartOf(int slot, long epoch, long clusterAheadMs) {
+    long startMs = Epochs.startMs(epoch) - clusterAheadMs;
+    return bySlot.getOrDefault(slot, List.of()).stream()
+        .anyMatch(
+            run ->
+                run.beganMs < startMs + TimeBudget.CLOCK_ERROR_MS
+                    && run.lastHeardMs
+                        > startMs - TimeBudget.HOME_STATUS_MS - TimeBudget.SILENCE_MS);
+  }
+
   void hearOf(Identity from, HeardIncarnation news, long now) {
-    List<Run> runs = byDevice.computeIfAbsent(from.switchId(), _ -> new ArrayList<>(1));
+    List<Run> runs = bySlot.computeIfAbsent(slotOf(from), _ -> new ArrayList<>(1));
     Run run = take(runs, from, news.getStatus(), now - news.getAgoMs());
     putBack(runs, run, news.getStatus(), now, news.getAgoMs());
   }
@@ -185,8 +215,8 @@ final class Incarnations {
    *
    * @param clusterAheadMs the cluster's time less this node's monotonic clock
    */
-  boolean hadAnother(int device, long incarnation, long epoch, long clusterAheadMs) {
-    List<Run> runs = byDevice.getOrDefault(device, List.of());
+  boolean hadAnother(Identity from, long incarnation, long epoch, long clusterAheadMs) {
+    List<Run> runs = bySlot.getOrDefault(slotOf(from), List.of());
     for (Run run : runs) {
       if (run.incarnation != incarnation && run.ranIn(epoch, clusterAheadMs)) {
         runs.forEach(each -> each.isRival |= each == run || each.incarnation == incarnation);
@@ -197,10 +227,10 @@ final class Incarnations {
   }
 
   /** The other incarnation that was heard last, if that was after this one began. */
-  @Nullable HeardIncarnation lastBeside(int device, long incarnation, long now) {
+  @Nullable HeardIncarnation lastBeside(Identity from, long incarnation, long now) {
     Run own = null;
     Run other = null;
-    for (Run run : byDevice.getOrDefault(device, List.of())) {
+    for (Run run : bySlot.getOrDefault(slotOf(from), List.of())) {
       own = run.incarnation == incarnation ? run : own;
       other = run.incarnation == incarnation ? other : run;
     }
@@ -211,7 +241,7 @@ final class Incarnations {
 
   /** Takes a switch's word for an incarnation that this coordinator has never heard of. */
   void remind(Identity from, HeardIncarnation news, long now) {
-    if (byDevice.getOrDefault(from.switchId(), List.of()).stream()
+    if (bySlot.getOrDefault(slotOf(from), List.of()).stream()
         .noneMatch(run -> run.incarnation == news.getStatus().getIncarnation())) {
       long agoMs = Math.clamp(news.getAgoMs(), 0, Integer.MAX_VALUE);
       hearOf(from, news.toBuilder().setAgoMs(agoMs).build(), now);
@@ -219,8 +249,8 @@ final class Incarnations {
   }
 
   /** Whether another incarnation of the switch is a rival, and is not yet taken for dead. */
-  boolean hasRival(int device, long incarnation) {
-    List<Run> runs = byDevice.getOrDefault(device, List.of());
+  boolean hasRival(Identity from, long incarnation) {
+    List<Run> runs = bySlot.getOrDefault(slotOf(from), List.of());
     for (Run run : runs) {
       long untilMs =
           run.incarnation == incarnation
@@ -237,7 +267,7 @@ final class Incarnations {
 
   /** What the holder of a revoked key did must not keep its replacement out. */
   void forget(Predicate<Identity> unwelcome) {
-    byDevice.values().forEach(runs -> runs.removeIf(run -> unwelcome.test(run.identity)));
-    byDevice.values().removeIf(List::isEmpty);
+    bySlot.values().forEach(runs -> runs.removeIf(run -> unwelcome.test(run.identity)));
+    bySlot.values().removeIf(List::isEmpty);
   }
 }

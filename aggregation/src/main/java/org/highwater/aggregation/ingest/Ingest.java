@@ -4,18 +4,19 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.highwater.aggregation.cluster.PeerMesh;
@@ -102,10 +103,12 @@ public final class Ingest implements Connection.Listener {
   private final Counter receivedBytes;
   private final Counter duplicates;
   private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
-  private final Map<Integer, SwitchSession> byDevice = new HashMap<>();
 
   private final SessionTable table = new SessionTable();
   private final Incarnations incarnations;
+  private final CollectorPairs pairs;
+  private final AtomicInteger readyStandbys = new AtomicInteger();
+  private long countedStandbysEpoch;
   private final HeldSeals heldSeals = new HeldSeals();
 
   /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told. */
@@ -148,6 +151,11 @@ public final class Ingest implements Connection.Listener {
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
     incarnations = new Incarnations(mesh::totalSteadyMs);
+    pairs = new CollectorPairs(incarnations, clock, () -> mesh.time().nowMs());
+    Gauge.builder("highwater.standby.collectors.ready", readyStandbys, AtomicInteger::get)
+        .description(
+            "Routers whose standby collector reports here, and had their last epochs whole")
+        .register(metrics);
     PlanSender plan = new PlanSender();
     schedule = new DownstreamSchedule(mesh, plan);
     downstream =
@@ -243,6 +251,10 @@ public final class Ingest implements Connection.Listener {
       schedule.onNewsForAll(now);
     }
     heldSeals.removeIf(this::release);
+    if (countedStandbysEpoch != Epochs.at(mesh.time().nowMs())) {
+      countedStandbysEpoch = Epochs.at(mesh.time().nowMs());
+      readyStandbys.set(pairs.readyStandbys());
+    }
     credits.grant(table.sessions(), merging, cutoffMs, mesh.time().nowMs(), now);
     if (schedule.takeChanges(now)) {
       table.lookAtAll();
@@ -452,7 +464,7 @@ public final class Ingest implements Connection.Listener {
       session.revocations = RevocationRelay.toSwitch(revocations);
       sessions.put(connection, session);
       table.add(session);
-      SwitchSession former = byDevice.put(session.device, session);
+      SwitchSession former = pairs.add(session);
       if (former != null) {
         former.connection.close();
       }
@@ -549,16 +561,21 @@ public final class Ingest implements Connection.Listener {
       EpochStep.ofSwitch(EpochStep.SEAL_READ, head.epoch(), session.device);
       slow.onSeal(session.device, head.epoch(), mesh.time().nowMs(), attentiveMs);
     }
-    boolean isHeld = false;
-    if (seal != null && !seal.isPartial()) {
-      if (ranTwice(session.device, incarnation, head.epoch())) {
-        frame = leftOut(frame);
-      } else if (incarnations.hasRival(session.device, incarnation)) {
-        isHeld = true;
-        // If there is no room to hold it, the switch is asked for it again.
-        session.lostFrames |=
-            !heldSeals.add(new HeldSeals.Seal(session.identity, incarnation, head.epoch(), frame));
-      }
+    boolean isPartial = seal != null && seal.isPartial();
+    if (seal != null && !isPartial && ranTwice(session.identity, incarnation, head.epoch())) {
+      frame = leftOut(frame);
+      isPartial = true;
+    }
+    if (isPartial) {
+      session.incompleteEpoch = Math.max(session.incompleteEpoch, head.epoch());
+    }
+    boolean isHeld =
+        seal != null && mustWait(session.identity, incarnation, head.epoch(), isPartial);
+    if (isHeld) {
+      // If there is no room to hold it, the switch is asked for it again.
+      session.lostFrames |=
+          !heldSeals.add(
+              new HeldSeals.Seal(session.identity, incarnation, head.epoch(), isPartial, frame));
     }
     if (!isHeld && unjudged.areJudged()) {
       EpochReports.Outcome outcome =
@@ -580,9 +597,15 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private boolean ranTwice(int device, long incarnation, long epoch) {
+  private boolean mustWait(Identity from, long incarnation, long epoch, boolean isPartial) {
+    return isPartial
+        ? pairs.awaitsOtherThan(from, epoch)
+        : incarnations.hasRival(from, incarnation);
+  }
+
+  private boolean ranTwice(Identity from, long incarnation, long epoch) {
     return incarnations.hadAnother(
-        device, incarnation, epoch, mesh.time().nowMs() - clock.monotonicMs());
+        from, incarnation, epoch, mesh.time().nowMs() - clock.monotonicMs());
   }
 
   /** The frame itself is changed, so that its copies and files leave the switch out too. */
@@ -591,11 +614,13 @@ public final class Ingest implements Connection.Listener {
     return Frame.resealed(lastFrame, _ -> EpochTrailer.PARTIAL);
   }
 
-  /** Stores it, and returns true, once its rival has spoken again or is taken for dead. */
+  /** Stores it, and returns true, once the process that it waits for has spoken or is given up. */
   private boolean release(HeldSeals.Seal held) {
     int device = held.from().switchId();
-    boolean ranTwice = ranTwice(device, held.incarnation(), held.epoch());
-    if (!unjudged.areJudged() || (!ranTwice && incarnations.hasRival(device, held.incarnation()))) {
+    boolean ranTwice = !held.isPartial() && ranTwice(held.from(), held.incarnation(), held.epoch());
+    if (!unjudged.areJudged()
+        || (!ranTwice
+            && mustWait(held.from(), held.incarnation(), held.epoch(), held.isPartial()))) {
       return false;
     }
     byte[] frame = ranTwice ? leftOut(held.frame()) : held.frame();
@@ -642,17 +667,21 @@ public final class Ingest implements Connection.Listener {
       session.request = message.getCreditRequest();
       onDated(session, session.request.getUnixMs());
     }
-    if (message.hasEarly()) {
+    if (message.hasEarly() && pairs.tellsProgress(session, message.getEarly().getEpoch())) {
       earlyReports.accept(message.getEarly().toBuilder().setDevice(session.device).build());
     }
     if (message.hasProgress()) {
       schedule.onProgress(session, session.heardMs);
-      progressSerials.put(session.device, session.identity.serial());
-      tuner.hearSwitch(session.device, message.getProgress());
+      if (pairs.tellsProgress(session, message.getProgress().getEpoch())) {
+        progressSerials.put(session.device, session.identity.serial());
+        tuner.hearSwitch(session.device, message.getProgress());
+      }
     }
     if (message.hasStats()) {
       TrafficStatsCodec.check(message.getStats());
-      tuner.onStats(session.device, message.getStats());
+      if (pairs.tellsProgress(session, message.getStats().getEpoch())) {
+        tuner.onStats(session.device, message.getStats());
+      }
       if (!message.getStats().getForecast()) {
         session.toldClockOffsetMs = session.clockOffsetMs;
         session.clockToldMs = session.heardMs;
@@ -662,15 +691,17 @@ public final class Ingest implements Connection.Listener {
       // A forecast is of the epoch of its start, in which its predecessor may well have run.
       if (session.status != null
           && !stats.getForecast()
-          && ranTwice(session.device, session.status.getIncarnation(), stats.getEpoch())) {
+          && ranTwice(session.identity, session.status.getIncarnation(), stats.getEpoch())) {
         stats.setProblem(Incarnations.PROBLEM);
       }
-      recentStats.accept(
-          stats
-              .setDevice(session.device)
-              .setCertificateSerial(ByteString.copyFrom(session.identity.serial().toByteArray()))
-              .setClockOffsetMs(session.clockOffsetMs)
-              .build());
+      if (pairs.tellsStats(session, stats.getEpoch())) {
+        recentStats.accept(
+            stats
+                .setDevice(session.device)
+                .setCertificateSerial(ByteString.copyFrom(session.identity.serial().toByteArray()))
+                .setClockOffsetMs(session.clockOffsetMs)
+                .build());
+      }
     }
   }
 
@@ -697,7 +728,11 @@ public final class Ingest implements Connection.Listener {
     if (session.status == null || status.getReceiptsCount() > 0) {
       takeReceipts(session, status);
     }
+    if (session.status == null) {
+      session.beganMs = session.heardMs - Math.clamp(status.getRunningMs(), 0, Integer.MAX_VALUE);
+    }
     session.status = status;
+    session.incompleteEpoch = Math.max(session.incompleteEpoch, status.getIncompleteEpoch());
     if (status.getSitesCount() > 0) {
       mesh.switchHolders().hear(session.device, status.getSitesList());
     }
@@ -750,9 +785,9 @@ public final class Ingest implements Connection.Listener {
         incarnations.remind(rival, status.getRival(), session.heardMs);
       }
     }
-    session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
+    session.hasRival = incarnations.hasRival(session.identity, status.getIncarnation());
     HeardIncarnation rival =
-        incarnations.lastBeside(session.device, status.getIncarnation(), session.heardMs);
+        incarnations.lastBeside(session.identity, status.getIncarnation(), session.heardMs);
     if (rival != null && rival.getStatus().getUnixMs() != session.rivalSpokeUnixMs) {
       session.rivalSpokeUnixMs = rival.getStatus().getUnixMs();
       session.untoldRival = rival;
@@ -768,7 +803,7 @@ public final class Ingest implements Connection.Listener {
   public void closed(Connection connection) {
     SwitchSession session = sessions.remove(connection);
     if (session != null) {
-      byDevice.remove(session.device, session);
+      pairs.remove(session);
       table.remove(session);
     }
   }

@@ -85,6 +85,12 @@ final class SwitchSession {
   long credit;
   long creditUsedMs = Long.MIN_VALUE;
 
+  /** When its incarnation began, by this node's monotonic clock. */
+  long beganMs;
+
+  /** The last epoch of which it is known to have no whole report; 0 if none. */
+  long incompleteEpoch;
+
   /** As of its last status. */
   boolean hasRival;
 

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameHead;
 import org.jspecify.annotations.Nullable;
@@ -21,18 +20,18 @@ public final class Contribution {
   private final int index;
   private final int device;
   private final long incarnation;
-  private final int dropsBefore;
+  private final int quotaNumber;
   private final List<StoredFrame> frames = new ArrayList<>();
   private final BitSet sequences = new BitSet();
   private int lastSequence = Integer.MAX_VALUE;
   private @Nullable EpochTrailer seal;
   boolean damaged;
 
-  Contribution(int index, int device, long incarnation, int dropsBefore) {
+  Contribution(int index, int device, long incarnation, int quotaNumber) {
     this.index = index;
     this.device = device;
     this.incarnation = incarnation;
-    this.dropsBefore = dropsBefore;
+    this.quotaNumber = quotaNumber;
   }
 
   /** False for a frame that is held already. This is what makes a report count once. */
@@ -85,9 +84,9 @@ public final class Contribution {
     return device;
   }
 
-  /** A switch's runs share a quota, but those after a revocation do not share with those before. */
+  /** The runs of one certificate share a quota. */
   public int quotaNumber() {
-    return device + dropsBefore * DeviceSet.ID_LIMIT;
+    return quotaNumber;
   }
 
   public long incarnation() {

@@ -3,6 +3,8 @@ package org.highwater.aggregation.store;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -32,13 +34,15 @@ public final class EpochReports {
     REVOKED
   }
 
+  private record Holder(int device, long certificate) {}
+
   private final long epoch;
   private final Arena arena;
   private final Int2ObjectOpenHashMap<List<Contribution>> runs = new Int2ObjectOpenHashMap<>();
   private final Int2IntOpenHashMap bytesByDevice = new Int2IntOpenHashMap();
 
-  /** By switch, how often a revocation has dropped its frames. */
-  private final Int2IntOpenHashMap drops = new Int2IntOpenHashMap();
+  /** A replacement's, or a standby collector's, is apart from that of the first certificate. */
+  private final Object2IntMap<Holder> quotaNumbers = new Object2IntOpenHashMap<>();
 
   private final List<Contribution> contributions = new ArrayList<>();
   private final List<StoredFrame> ownFrames = new ArrayList<>();
@@ -77,7 +81,7 @@ public final class EpochReports {
       ByteBuffer message,
       boolean fromSwitch) {
     int length = message.remaining();
-    Contribution from = contributionFor(device, incarnation);
+    Contribution from = contributionFor(device, incarnation, certificate);
     if (from == null || bytesByDevice.get(device) > MAX_SWITCH_BYTES) {
       return Outcome.NO_ROOM;
     }
@@ -124,11 +128,13 @@ public final class EpochReports {
     return Outcome.KEPT;
   }
 
-  private @Nullable Contribution contributionFor(int device, long incarnation) {
+  private @Nullable Contribution contributionFor(int device, long incarnation, long certificate) {
     Contribution run = contribution(device, incarnation);
     List<Contribution> ofDevice = runs.computeIfAbsent(device, unused -> new ArrayList<>(1));
     if (run == null && ofDevice.size() < MAX_RUNS) {
-      run = new Contribution(contributions.size(), device, incarnation, drops.get(device));
+      int index = contributions.size();
+      int quota = quotaNumbers.computeIfAbsent(new Holder(device, certificate), _ -> index);
+      run = new Contribution(index, device, incarnation, quota);
       ofDevice.add(run);
       contributions.add(run);
     }
@@ -215,7 +221,6 @@ public final class EpochReports {
         // A merge may have been given it already.
         run.damaged = true;
         bytesByDevice.addTo(device, -run.frames().stream().mapToInt(StoredFrame::length).sum());
-        drops.addTo(device, 1);
         excused.clear(device);
         review(device);
       }

@@ -14,6 +14,7 @@ import org.highwater.identity.AdminToken;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.wire.config.PemFiles;
+import org.highwater.wire.tls.Identity;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -102,6 +103,11 @@ public final class CertCommand {
     String switches;
 
     @Option(
+        names = "--standby",
+        description = "With --switches: for a second collector of the same routers' exports.")
+    boolean standby;
+
+    @Option(
         names = "--coordinator",
         paramLabel = "NAME",
         description = "Its name in the configuration.")
@@ -125,6 +131,9 @@ public final class CertCommand {
       if ((switches == null) == (coordinator == null) || (coordinator == null) != hosts.isEmpty()) {
         throw new CommandException(ExitCode.USAGE, "give --switches, or --coordinator with --host");
       }
+      if (standby && switches == null) {
+        throw new CommandException(ExitCode.USAGE, "--standby goes with --switches");
+      }
       Authority authority = signer.load();
       Path into = out == null ? signer.directory : out;
       if (coordinator != null) {
@@ -134,10 +143,10 @@ public final class CertCommand {
       }
       int[] ids = DeviceSet.parse(switches).stream().toArray();
       for (int id : ids) {
-        refuseToReplace(into.resolve("switch-" + id + ".pem"));
+        refuseToReplace(into.resolve(Identity.switchName(id, standby) + ".pem"));
       }
       for (int id : ids) {
-        show(authority.issueSwitch(id, signer.maxSamplingRateOr(1), into).certificate());
+        show(authority.issueSwitch(id, standby, signer.maxSamplingRateOr(1), into).certificate());
       }
       return 0;
     }

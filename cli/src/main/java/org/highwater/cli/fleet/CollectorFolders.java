@@ -47,12 +47,16 @@ final class CollectorFolders {
   /** Refuses a row whose switch could not start. */
   static void check(FleetFile fleet) {
     Map<List<Object>, Integer> senders = new HashMap<>();
-    for (FleetFile.Router router : fleet.routers()) {
+    for (FleetFile.Router router : fleet.withStandbys()) {
       if (router.collector().isEmpty()) {
         continue;
       }
       try {
-        SwitchConfig.checkSource(Setting.of("router " + router.id(), sourceOf(router)));
+        Setting source = Setting.of("router " + router.id(), sourceOf(router));
+        SwitchConfig.checkSource(source);
+        if (router.isStandby()) {
+          SwitchConfig.checkForStandby(source.get("from"));
+        }
       } catch (ConfigException e) {
         throw fleet.wrong(router, String.valueOf(e.getMessage()));
       }
@@ -76,12 +80,15 @@ final class CollectorFolders {
    */
   int issueCertificates(FleetFile fleet, Set<BigInteger> revoked) throws IOException {
     int issued = 0;
-    for (FleetFile.Router router : fleet.routers()) {
-      Path file = directory.resolve("switch-" + router.id() + ".pem");
-      int rate = router.maxSamplingRate().orElse(1);
+    // A row that states no rate keeps its certificate's, and a new standby gets the same.
+    Map<Integer, Integer> rates = new HashMap<>();
+    for (FleetFile.Router router : fleet.withStandbys()) {
+      Path file = directory.resolve(router.fileName() + ".pem");
+      int rate = router.maxSamplingRate().orElse(rates.getOrDefault(router.id(), 1));
       if (Files.exists(file)) {
         NodeCertificate present = NodeCertificate.read(file);
         rate = router.maxSamplingRate().orElse(present.identity().maxSamplingRate());
+        rates.put(router.id(), rate);
         if (rate == present.identity().maxSamplingRate()
             && !revoked.contains(present.identity().serial())
             && present.expires().isAfter(Instant.now())) {
@@ -89,7 +96,7 @@ final class CollectorFolders {
         }
         authority.rotate(file, rate);
       } else {
-        authority.issueSwitch(router.id(), rate, directory);
+        authority.issueSwitch(router.id(), router.isStandby(), rate, directory);
       }
       issued++;
     }
@@ -99,7 +106,7 @@ final class CollectorFolders {
   /** Returns the folders that have changed. */
   List<Path> write(FleetFile fleet, List<String> coordinators) throws IOException {
     Map<String, List<FleetFile.Router>> byCollector =
-        fleet.routers().stream()
+        fleet.withStandbys().stream()
             .filter(router -> !router.collector().isEmpty())
             .collect(
                 Collectors.groupingBy(
@@ -122,7 +129,7 @@ final class CollectorFolders {
       for (Path folder : DurableFiles.children(all)) {
         String name = String.valueOf(folder.getFileName());
         if (Files.exists(folder.resolve(CONFIGURATION))
-            && fleet.routers().stream().noneMatch(router -> router.collector().equals(name))) {
+            && fleet.withStandbys().stream().noneMatch(router -> router.collector().equals(name))) {
           fill(folder, Map.of());
           DurableFiles.delete(folder.resolve(CONFIGURATION));
           emptied.add(name);
@@ -138,7 +145,7 @@ final class CollectorFolders {
     List<String> copied = new ArrayList<>(List.of(Authority.CERTIFICATE_FILE));
     List<Map<String, Object>> entries = new ArrayList<>();
     for (FleetFile.Router router : routers) {
-      String name = "switch-" + router.id();
+      String name = router.fileName();
       copied.addAll(List.of(name + ".key", name + ".pem"));
       Map<String, Object> entry = new LinkedHashMap<>();
       entry.put("certificate", name + ".pem");
@@ -175,7 +182,7 @@ final class CollectorFolders {
     }
     for (Path file : DurableFiles.children(folder)) {
       String name = String.valueOf(file.getFileName());
-      if (name.matches("switch-[0-9]+\\.(key|pem)") && !files.containsKey(name)) {
+      if (name.matches("switch-[0-9]+(-standby)?\\.(key|pem)") && !files.containsKey(name)) {
         DurableFiles.delete(file);
       }
     }

@@ -2,6 +2,7 @@ package org.highwater.cli.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,10 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.highwater.agent.config.RemovedKeys;
 import org.highwater.agent.config.SwitchConfig;
 import org.highwater.cli.input.TextFiles;
@@ -21,6 +24,7 @@ import org.highwater.coordinator.sheet.BadFileException;
 import org.highwater.coordinator.sheet.Spreadsheet;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /** A spreadsheet with one row for each router. docs/how-to/fleet.md describes its columns. */
@@ -32,12 +36,13 @@ final class FleetFile {
       Pattern.compile("[1-9][0-9]{0,2}((,[0-9]{3})+|(?=.* 0)( [0-9]{3})+)");
 
   private static final List<String> OWN_COLUMNS =
-      List.of("id", "name", "collector", "max_sampling_rate");
+      List.of("id", "name", "collector", "standby", "standby_from", "max_sampling_rate");
 
   /**
    * @param name empty for none
    * @param collector the switch process that serves it; empty if it is configured by hand
    * @param source the keys of {@code source} that its row fills in
+   * @param isStandby whether this is the router as its standby collector serves it
    */
   record Router(
       Spreadsheet.Row row,
@@ -45,11 +50,18 @@ final class FleetFile {
       String name,
       String collector,
       OptionalInt maxSamplingRate,
-      Map<String, String> source) {}
+      Map<String, String> source,
+      boolean isStandby) {
+    /** Its certificate's and its key's, less the ending. */
+    String fileName() {
+      return Identity.switchName(id, isStandby);
+    }
+  }
 
   private final Spreadsheet sheet;
   private final List<String> columns;
   private final SortedMap<Integer, Router> routers = new TreeMap<>();
+  private final List<Router> standbys = new ArrayList<>();
 
   FleetFile(Path file) throws IOException {
     sheet = Spreadsheet.read(TextFiles.open(file), Integer.MAX_VALUE, ID.asMatchPredicate());
@@ -77,12 +89,60 @@ final class FleetFile {
       if (other != null && !router.name().isEmpty()) {
         throw sheet.wrong(row, "router " + other + " is named " + router.name() + " too");
       }
-      String earlier = spellings.putIfAbsent(router.collector(), router.collector());
-      if (earlier != null && !earlier.equals(router.collector())) {
-        throw sheet.wrong(
-            row, "collector " + router.collector() + " is " + earlier + " further up");
-      }
+      checkSpelling(router, spellings);
+      standbyOf(router)
+          .ifPresent(
+              standby -> {
+                checkSpelling(standby, spellings);
+                standbys.add(standby);
+              });
     }
+  }
+
+  private void checkSpelling(Router router, Map<String, String> spellings) {
+    String earlier = spellings.putIfAbsent(router.collector(), router.collector());
+    if (earlier != null && !earlier.equals(router.collector())) {
+      throw wrong(router, "collector " + router.collector() + " is " + earlier + " further up");
+    }
+  }
+
+  private Optional<Router> standbyOf(Router router) {
+    String collector = collectorName(router.row(), cell(router.row(), "standby"));
+    String from = cell(router.row(), "standby_from");
+    if (collector.isEmpty() && from == null) {
+      return Optional.empty();
+    } else if (collector.isEmpty() || router.collector().isEmpty()) {
+      throw wrong(router, "standby_from needs a standby, and a standby needs a collector");
+    } else if (collector.equalsIgnoreCase(router.collector())) {
+      throw wrong(router, "its standby must be another collector than " + router.collector());
+    }
+    Map<String, String> source = new LinkedHashMap<>(router.source());
+    if (from != null) {
+      source.put("from", from);
+    }
+    return Optional.of(
+        new Router(
+            router.row(),
+            router.id(),
+            router.name(),
+            collector,
+            router.maxSamplingRate(),
+            source,
+            true));
+  }
+
+  private @Nullable String cell(Spreadsheet.Row row, String column) {
+    int at = columns.indexOf(column);
+    return at < 0 || row.cell(at).isEmpty() ? null : row.cell(at);
+  }
+
+  private String collectorName(Spreadsheet.Row row, @Nullable String cell) {
+    return checked(row, cell, "\\w[\\w.-]*", "a collector's name: letters, digits and ._-");
+  }
+
+  /** Each router, and once more if it has a standby collector. */
+  List<Router> withStandbys() {
+    return Stream.concat(routers.values().stream(), standbys.stream()).toList();
   }
 
   Collection<Router> routers() {
@@ -150,12 +210,7 @@ final class FleetFile {
             cells.get("name"),
             DeviceNames.NAME,
             "a name: up to 64 letters, digits and .:/_- with a letter among them");
-    String collector =
-        checked(
-            row,
-            cells.get("collector"),
-            "\\w[\\w.-]*",
-            "a collector's name: letters, digits and ._-");
+    String collector = collectorName(row, cells.get("collector"));
     String rate =
         checked(
             row,
@@ -181,7 +236,8 @@ final class FleetFile {
         name,
         collector,
         rate.isEmpty() ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(rate)),
-        cells);
+        cells,
+        false);
   }
 
   private String checked(

@@ -48,6 +48,9 @@ class FleetFileTest {
           id,name,name~7,a,b | two columns are headed name
           id,collector,from~7,fra,a.ipfix~8,FRA,b.ipfix | line 3: collector FRA is fra further up
           id,collector~7,fra | collector and from go together
+          id,standby~7,ams | a standby needs a collector
+          id,collector,standby,from~7,fra,FRA,ipfix://127.0.0.1:1 | its standby must be another collector
+          id,collector,standby,from~7,fra,ams,capture://eth0 | a standby collector needs sflow:
           id,collector,from~7,../x,- | is not a collector's name
           id,collector,from~7,fra,sflow://127.0.0.1:6343 | needs max_sampling_rate
           id,collector,from,streams~7,fra,ipfix://127.0.0.1:4739,two | line 2: router 7: streams: expected a whole number

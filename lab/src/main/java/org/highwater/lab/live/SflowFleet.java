@@ -12,13 +12,14 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;
 
 /**
- * Sends a workload's samples as sFlow to a port on loopback, router n from 127.1.0.0 plus n. Each
+ * Sends a workload's samples as sFlow to ports on loopback, router n from 127.1.0.0 plus n. Each
  * router repeats its first second, since generating traffic costs far more than collecting it.
  */
 public final class SflowFleet {
@@ -35,12 +36,19 @@ public final class SflowFleet {
     private int row;
     private long loopStartMs;
 
-    Router(Workload workload, int id, int port) throws IOException {
+    Router(Workload workload, int id, int[] ports) throws IOException {
       DatagramChannel socket = DatagramChannel.open().bind(new InetSocketAddress(addressOf(id), 0));
-      InetSocketAddress listener = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+      List<InetSocketAddress> listeners =
+          IntStream.of(ports)
+              .mapToObj(port -> new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+              .toList();
       agent =
           new SflowAgent(
-              message -> socket.send(message.duplicate().flip(), listener),
+              message -> {
+                for (InetSocketAddress listener : listeners) {
+                  socket.send(message.duplicate().flip(), listener);
+                }
+              },
               workload.profile().samplingRate());
       long endMs = Epochs.startMs(workload.startEpoch()) + LOOP_MS;
       try (RecordSource source = workload.source(id)) {
@@ -79,11 +87,11 @@ public final class SflowFleet {
   }
 
   /** Runs until it is interrupted, or a router cannot send. */
-  public static void send(Workload workload, int port)
+  public static void send(Workload workload, int... ports)
       throws IOException, InterruptedException, ExecutionException {
     List<Router> routers = new ArrayList<>();
     for (int id = 0; id < workload.switches(); id++) {
-      routers.add(new Router(workload, id, port));
+      routers.add(new Router(workload, id, ports));
     }
     ExecutorService threads = Executors.newCachedThreadPool();
     try {

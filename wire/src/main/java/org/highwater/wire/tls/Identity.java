@@ -10,15 +10,18 @@ import javax.net.ssl.SSLSession;
 /**
  * Who a certificate speaks for. Its subject is {@code CN=switch-<id>,OU=switch} or {@code
  * CN=<name>,OU=coordinator}. A switch that may report a router's samples of 1 packet in n has
- * {@code OU=switch-sampled-<n>}.
+ * {@code OU=switch-sampled-<n>}. A second collector of a router's exports has {@code
+ * CN=switch-<id>-standby}.
  *
  * @param serial that of its key's first certificate: see {@link Serials}
  * @param maxSamplingRate the largest n that a switch may claim; 1 if it must see every packet
  */
 public record Identity(Role role, String name, BigInteger serial, int maxSamplingRate) {
+  private static final String SWITCH_PREFIX = "switch-";
+  private static final String STANDBY_SUFFIX = "-standby";
   private static final Pattern SUBJECT =
       Pattern.compile(
-          "CN=(switch-(?:0|[1-9][0-9]{0,6})),OU=switch(?:-sampled-([1-9][0-9]{0,8}))?|CN=([\\w.-]+),OU=coordinator");
+          "CN=(switch-(?:0|[1-9][0-9]{0,6})(?:-standby)?),OU=switch(?:-sampled-([1-9][0-9]{0,8}))?|CN=([\\w.-]+),OU=coordinator");
 
   /** The two kinds of node. */
   public enum Role {
@@ -49,6 +52,17 @@ public record Identity(Role role, String name, BigInteger serial, int maxSamplin
 
   /** Only for a switch. */
   public int switchId() {
-    return Integer.parseInt(name.substring("switch-".length()));
+    int end = name.length() - (isStandbyCollector() ? STANDBY_SUFFIX.length() : 0);
+    return Integer.parseInt(name, SWITCH_PREFIX.length(), end, 10);
+  }
+
+  /** Only for a switch. Whether it is the second of two that get all of one router's exports. */
+  public boolean isStandbyCollector() {
+    return name.endsWith(STANDBY_SUFFIX);
+  }
+
+  /** Also that of its certificate's and its key's files. */
+  public static String switchName(int id, boolean isStandbyCollector) {
+    return SWITCH_PREFIX + id + (isStandbyCollector ? STANDBY_SUFFIX : "");
   }
 }

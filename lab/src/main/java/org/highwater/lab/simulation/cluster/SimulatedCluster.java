@@ -231,7 +231,26 @@ public final class SimulatedCluster {
 
   /** Starts a second process under that switch's id, on a host of its own. */
   public Host startDuplicateOf(int id, SplittableRandom random) {
-    Host host = new Host(Identity.Role.SWITCH, "switch-" + id, timeline, random.split());
+    return startBeside(Identity.switchName(id, false), random);
+  }
+
+  /** Starts a standby collector, which gets the same traffic as that switch, in any site. */
+  public Host startStandbyOf(int id, SplittableRandom random) {
+    Host standby = startBeside(Identity.switchName(id, true), random);
+    Host neighbour = switches.get(random.nextInt(switches.size()));
+    for (Host coordinator : coordinatorHosts()) {
+      int distanceMs = network.way(neighbour, coordinator).distanceMs;
+      for (NetworkPath way :
+          List.of(network.way(standby, coordinator), network.way(coordinator, standby))) {
+        way.distanceMs = distanceMs;
+        way.delayMs += distanceMs;
+      }
+    }
+    return standby;
+  }
+
+  private Host startBeside(String name, SplittableRandom random) {
+    Host host = new Host(Identity.Role.SWITCH, name, timeline, random.split());
     host.install(() -> startSwitch(host, random.split()));
     host.start();
     return host;

@@ -1,0 +1,186 @@
+package org.highwater.lab.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
+import org.highwater.lab.simulation.cluster.Observations.Revision;
+import org.highwater.lab.simulation.fault.FaultKind;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.traffic.InputQuality;
+import org.highwater.traffic.RecordSource;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every switch has a standby collector. With sites, the two often have different homes. */
+@Tag("slow")
+class StandbyCollectorsTest {
+  private static final int SEEDS = Integer.getInteger("highwater.simulation.seeds", 2);
+  private static final long FIRST = Epochs.at(Timeline.START_MS) + 3;
+  private static final long LAST = FIRST + 9;
+
+  private final Timeline timeline = new Timeline(null);
+  private final List<Host> standbys = new ArrayList<>();
+
+  /** The first so many have every epoch whole. */
+  private int soundRouters;
+
+  private SplittableRandom random;
+  private SimulatedCluster cluster;
+
+  static List<Object[]> runs() {
+    List<Object[]> runs = new ArrayList<>();
+    for (Scenario scenario :
+        List.of(Scenario.STANDARD, Scenario.SITES, Scenario.WINDOWS, Scenario.CHANGES)) {
+      LongStream.rangeClosed(1, SEEDS).forEach(seed -> runs.add(new Object[] {scenario, seed}));
+    }
+    return runs;
+  }
+
+  /** Each is killed at some moment of an epoch, or loses its power, and later comes back. */
+  @ParameterizedTest
+  @MethodSource("runs")
+  void collectorsThatDieInTurnCostNoFirstAnswerASwitch(Scenario scenario, long seed) {
+    form(scenario, seed, _ -> false);
+    startStandbys(_ -> false);
+    killAndRestart(cluster.switches, FIRST);
+    killAndRestart(standbys, FIRST + 5);
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+
+    timeline.runUntil(Epochs.closeMs(LAST) + Epochs.DEADLINE_MS);
+
+    assertThat(firstAnswers()).allMatch(first -> first.contributors().equals(cluster.enrolled()));
+    assertThat(firstAnswers()).allMatch(first -> first.answer().status() == Answer.Status.OK);
+    assertTrueAnswers(new Faults());
+  }
+
+  /** The faults of the simulation strike coordinators, links and first collectors. */
+  @ParameterizedTest
+  @MethodSource("runs")
+  void nothingCountsTwiceThroughFailoversAndRevisions(Scenario scenario, long seed) {
+    form(scenario, seed, epoch -> epoch % 5 == 0);
+    Faults faults = new Faults(cluster, FaultKind.of(scenario), random.split());
+    Operator operator = new Operator(cluster, random.split());
+    operator.workUntil(faults.endMs());
+    operator.aimAt(faults.turnsMs());
+    startStandbys(epoch -> epoch % 3 == 0);
+    for (long atMs = timeline.nowMs(); atMs < faults.endMs(); atMs += 4_000) {
+      Host standby = standbys.get(random.nextInt(standbys.size()));
+      timeline.at(atMs + random.nextInt(4_000), () -> standby.pause(random.nextInt(8_000)));
+    }
+
+    timeline.runUntil(faults.endMs() + 19_000);
+
+    assertTrueAnswers(faults);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STANDARD, 4", "STANDARD, 7", "SITES, 2", "SITES, 3"})
+  void aPartialReportIsNoReasonToGoOnWithoutTheStandbys(Scenario scenario, long seed) {
+    form(scenario, seed, _ -> true);
+    startStandbys(_ -> false);
+    for (long epoch = FIRST; epoch <= LAST; epoch++) {
+      timeline.at(Epochs.closeMs(epoch) - 50, () -> standbys.getLast().pause(700));
+    }
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+
+    timeline.runUntil(Epochs.closeMs(LAST) + Epochs.DEADLINE_MS);
+
+    assertThat(firstAnswers()).allMatch(first -> first.contributors().equals(cluster.enrolled()));
+    assertTrueAnswers(new Faults());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STANDARD, 4", "STANDARD, 7", "SITES, 2", "SITES, 3"})
+  void aRouterThatNeitherCollectorHasWholeIsNotWaitedFor(Scenario scenario, long seed) {
+    form(scenario, seed, _ -> true);
+    soundRouters = 1;
+    startStandbys(_ -> true);
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+
+    timeline.runUntil(Epochs.closeMs(LAST) + Epochs.DEADLINE_MS);
+
+    assertThat(firstAnswers())
+        .allMatch(first -> first.contributors().size() == 1)
+        .allMatch(first -> first.committedMs() < Epochs.closeMs(first.answer().epoch()) + 1_300);
+  }
+
+  private void form(Scenario scenario, long seed, LongPredicate isIncomplete) {
+    random = new SplittableRandom(seed);
+    cluster = new SimulatedCluster(scenario, timeline, random.split());
+    cluster.sources = id -> sourceOf(id, isIncomplete);
+  }
+
+  /** Once the first collectors have their sources. */
+  private void startStandbys(LongPredicate isIncomplete) {
+    timeline.runUntil(Timeline.START_MS + 1_600);
+    cluster.sources = id -> sourceOf(id, isIncomplete);
+    cluster.enrolled().stream()
+        .forEach(id -> standbys.add(cluster.startStandbyOf(id, random.split())));
+  }
+
+  private void killAndRestart(List<Host> hosts, long epoch) {
+    long atMs = Epochs.startMs(epoch) + random.nextInt(Epochs.LENGTH_MS);
+    boolean losesPower = random.nextBoolean();
+    for (Host host : hosts) {
+      timeline.at(atMs, () -> cluster.network.crash(host, losesPower));
+      timeline.at(atMs + random.nextInt(10_000), host::start);
+    }
+  }
+
+  private RecordSource sourceOf(int id, LongPredicate isIncomplete) {
+    RecordSource traffic = cluster.traffic.sourceOf(id);
+    return new RecordSource() {
+      @Override
+      public void read(RecordBatch batch) {
+        traffic.read(batch);
+      }
+
+      @Override
+      public void skipTo(long unixMs) {
+        traffic.skipTo(unixMs);
+      }
+
+      @Override
+      public InputQuality quality(long epoch) {
+        return new InputQuality(id < soundRouters || !isIncomplete.test(epoch), InputSampling.NONE);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private List<Revision> firstAnswers() {
+    List<Revision> all = new ArrayList<>();
+    cluster.seen.answers.forEach(
+        (slot, revisions) -> {
+          if (slot.epoch() >= FIRST && slot.epoch() <= LAST) {
+            all.add(revisions.getFirst());
+          }
+        });
+    assertThat(all).hasSizeGreaterThanOrEqualTo((int) (LAST - FIRST));
+    return all;
+  }
+
+  private void assertTrueAnswers(Faults faults) {
+    Findings findings = new Evidence(cluster, faults).check(Invariant.ofSavedAndTrueAnswers());
+    assertThat(findings.checked()).containsKey(Promise.BOUND);
+    assertThat(findings.violations()).isEmpty();
+  }
+}
