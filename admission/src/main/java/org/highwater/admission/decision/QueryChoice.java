@@ -6,6 +6,7 @@ import static org.highwater.core.query.QueryRequest.USEFUL_SHARE;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.DoubleFunction;
+import org.highwater.admission.Shortage;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
@@ -59,7 +60,7 @@ final class QueryChoice {
   }
 
   /**
-   * Returns the request's draft if nothing fits, so that its refusal names what is short.
+   * If nothing fits, returns a query whose refusal names what is short: mostly the request's draft.
    *
    * @param maxShare the largest part of any budget that the caller's quota has left
    */
@@ -120,7 +121,8 @@ final class QueryChoice {
         .flatMap(
             lowest ->
                 scale.lowestSmall(
-                    lowest, lowest <= 2 * useful ? lowest : MOST_TIMES_LOWEST * lowest));
+                    lowest, lowest <= 2 * useful ? lowest : MOST_TIMES_LOWEST * lowest))
+        .or(() -> scale.lowestResolved(round));
   }
 
   /**
@@ -160,6 +162,22 @@ final class QueryChoice {
     Optional<Double> lowestFitting(double above) {
       return RoundNumbers.firstThat(RoundNumbers.between(above, most), this::fits).stream()
           .boxed()
+          .findAny();
+    }
+
+    /**
+     * For a query that fits at no value. A refusal of the draft would blame routers' samples, which
+     * a higher value satisfies, and not the budget that is short.
+     */
+    Optional<Query> lowestResolved(double above) {
+      Shortage ofFirst = ofDraft.shortage(1);
+      if (ofFirst == null || ofFirst.budget() != Budget.ACCURACY) {
+        return Optional.empty();
+      }
+      return RoundNumbers.firstThat(
+              RoundNumbers.between(above, most), value -> at(value).inItself(USABLE_PART) == null)
+          .stream()
+          .mapToObj(with)
           .findAny();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
@@ -14,6 +15,7 @@ import org.highwater.core.budget.Verdict;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.junit.jupiter.api.Test;
 
 class HistoryAdmissionTest {
@@ -66,6 +68,20 @@ class HistoryAdmissionTest {
 
     assertThat(((Verdict.Refused) network.assess(ports(400))).budget()).isEqualTo(Budget.HISTORY);
     assertThat(network.submit(ports(0))).isTrue();
+  }
+
+  @Test
+  void aFullDiskIsNamedThoughTheThresholdIsLeftOutAndRoutersSample() {
+    network.carry(device -> network.stats(device, 2_000, 0, 4_096));
+    diskBytes.set(1 << 20);
+    QueryRequest request =
+        new QueryRequest(ports(400).withThreshold(QueryRequest.USEFUL_SHARE), true, false);
+
+    Query chosen = network.policy.choose(request, OptionalLong.empty(), 1, network.catalog());
+
+    assertThat(((Verdict.Refused) network.assess(request.draft())).budget())
+        .isEqualTo(Budget.ACCURACY);
+    assertThat(((Verdict.Refused) network.assess(chosen)).budget()).isEqualTo(Budget.HISTORY);
   }
 
   @Test
