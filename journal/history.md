@@ -77,11 +77,22 @@ The table has the reader alone, on the bench's data, as the thread's CPU time fo
 A new process's first request takes 0.7 s more, for compiling. A day's plot takes 75 to 110 ms once compiled, as against 90 to 140 ms before.
 A quarter of what is left is zstd, on a column of keys that the bench makes differ in every step. Steps with the same keys skip that. More threads were not tried, since they would take cores from the merge.
 
+Through the API, `HistoryBench` then gave the following. Its processes shared three cores at a load average of 35 to 45, and it times these requests just after it has restored the 10.9 GB.
+
+| | target | three requests, of which the first is cold |
+| --- | --- | --- |
+| a day's plot | 300 ms | **398, 439,** 177 ms |
+| a month's 95th percentile | 2 s | **2.27, 2.09, 2.03 s** |
+| a month's median | | 2.7, 2.8, 2.8 s |
+| 399 days in steps of a day | | 1.9, 2.2, 1.9 s |
+
+So both targets are still missed there, the plot only by a process's first requests. Neither has been timed on a quiet machine.
+
 ### A return with an empty disk
 
 With an empty disk, a coordinator was ready after 7.6 s, and had copied 1.8 GB after 52 s. The slowest of 100 answers meanwhile reached a client 265 ms after its close.
 In the first run it copied 10.9 GB in about 305 s. **20 of 1,240 answers were late then,** which is as many as one epoch has, by up to 7.7 s after the close. The returning coordinator also lost touch with the majority once.
-I do not know whether the copying or the overloaded machine caused that, since the run's logs were deleted before I looked. It needs a run on a quiet machine.
+I do not know whether the copying or the overloaded machine caused that, since the run's logs were deleted before I looked. A later run, whose logs were kept, had late answers too ([Y-4](bugs/Y-4-late-answers-while-history-is-copied.md)).
 
 ## What the overview lost
 
