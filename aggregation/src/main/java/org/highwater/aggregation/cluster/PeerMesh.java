@@ -392,6 +392,11 @@ public final class PeerMesh implements Connection.Listener {
     return copies.inherits(device, view());
   }
 
+  /** Holds back the spare copies of earlier epochs, until the next call. */
+  public void copyOnlyFrom(long epoch) {
+    copies.firstEpoch = epoch;
+  }
+
   /** Whether this node's own frames of the epoch are at their first standbys in the view. */
   public boolean hasCopied(EpochReports reports) {
     return reports.toCopy().copiesAll()

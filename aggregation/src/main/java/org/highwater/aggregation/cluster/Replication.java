@@ -92,18 +92,21 @@ final class Replication {
    *
    * @param copyOf which of a switch's spare copies the peer holds; -1 if none
    * @param copies how many of each switch's are to be sent now
+   * @param firstEpoch of earlier ones, only what the peer has asked for is sent now
    */
   long send(
       ReportStore store,
       IntUnaryOperator copyOf,
       int copies,
+      long firstEpoch,
       long maxBytes,
       BiConsumer<byte[], ByteBuffer> link) {
     forgetDropped(store);
     long before = inFlightBytes;
     for (int turn = -1; turn < copies; turn++) {
       int copy = turn < 0 ? WANTED : turn;
-      for (EpochReports reports : store.epochs().descendingMap().values()) {
+      long first = copy == WANTED ? Long.MIN_VALUE : firstEpoch;
+      for (EpochReports reports : store.epochs().tailMap(first, true).descendingMap().values()) {
         Cursor cursor = cursors.computeIfAbsent(reports, unused -> new Cursor());
         List<StoredFrame> frames =
             switch (copy) {

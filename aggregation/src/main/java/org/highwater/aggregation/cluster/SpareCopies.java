@@ -32,6 +32,9 @@ final class SpareCopies {
 
   private int holders;
 
+  /** Earlier epochs' copies wait. */
+  long firstEpoch = Long.MIN_VALUE;
+
   /**
    * @param peers the caller keeps them up to date
    */
@@ -121,6 +124,7 @@ final class SpareCopies {
                 store,
                 device -> copyOf(device, peer),
                 closing ? 1 : Replication.KINDS,
+                firstEpoch,
                 budget.spareWindowBytes(aggregators.size() - 1),
                 peer::sendSpare));
       }

@@ -192,7 +192,8 @@ public final class LocalMerge implements AutoCloseable {
             .setSeed(random.nextLong())
             .setGroups(MergeDispatcher.GROUPS);
     catalog.plan().activeIn(epoch).forEach(query -> request.addQueries(query.number()));
-    request.addAllGuesses(participants.getFirst().guessScans(catalog.plan().activeIn(epoch)));
+    request.addAllGuesses(
+        participants.getFirst().guessScans(epoch, catalog.plan().activeIn(epoch)));
     for (int i = 0; i < participants.size(); i++) {
       EpochReports held = stores.get(i).epochs().get(epoch);
       DeviceSet whole = held == null ? DeviceSet.EMPTY : DeviceSet.copyOf(held.whole());

@@ -384,6 +384,11 @@ final class Merge {
     return id + participants().indexOf(host.name());
   }
 
+  /** The same for those that it sends before it knows the candidates. */
+  long ownEarlyBatch() {
+    return ownBatch() + participants().size();
+  }
+
   KeptCounts.Place placeOf(Scan scan, int partition) {
     long measurement = requireNonNull(queries.get(scan.getQuery())).measurement().id();
     return new KeptCounts.Place(scan.getQuery(), measurement, partition);

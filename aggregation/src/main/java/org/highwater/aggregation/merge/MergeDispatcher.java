@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.Decoder;
+import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;
@@ -205,6 +206,7 @@ public final class MergeDispatcher {
       case SCANS -> onScans(roles, group, message.getScans());
       case SKETCHES -> roles.reducer(group, shard).onParts(message.getSketches());
       case CANDIDATES -> roles.scanner.onCandidates(group, shard, message.getCandidates());
+      case EARLY_COUNTS -> roles.reducer(group, shard).onEarlyCounts(message.getEarlyCounts());
       case COUNTS -> roles.reducer(group, shard).onParts(message.getCounts());
       case TOTALS -> roles.assembler(group).onTotals(message.getTotals());
       case RELEASE -> {
@@ -250,7 +252,11 @@ public final class MergeDispatcher {
   }
 
   /** By group, the scans that a merge of these first answers is likely to need. */
-  public List<Scans> guessScans(List<PlannedQuery> queries) {
+  public List<Scans> guessScans(long epoch, List<PlannedQuery> queries) {
+    EpochRows rows = host.decoder().decoded(epoch);
+    if (rows != null) {
+      guesses.guessNewQueries(queries, rows);
+    }
     Map<Integer, List<PlannedQuery>> byGroup =
         queries.stream().collect(Collectors.groupingBy(query -> Merge.groupOf(query, GROUPS)));
     return IntStream.range(0, GROUPS)

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Used by one thread, unless a method says otherwise.
  */
 final class Precombiner {
-  /** Before the close. The decoder has sorted the rows once by then, and this takes about 50 ms. */
-  private static final int AHEAD_MS = 190;
+  /** Before the close. The decoder has sorted the rows by then, and this takes 50 to 150 ms. */
+  private static final int AHEAD_MS = 250;
 
   /** A count with fewer words here takes a merge too little time to matter. */
   private static final int MIN_WORDS = 1 << 16;
@@ -121,6 +121,10 @@ final class Precombiner {
                 }
               });
     }
+  }
+
+  boolean hasSetsOf(EpochRows rows) {
+    return !made.getOrDefault(rows, Map.of()).isEmpty();
   }
 
   /** Null if none were made. Any thread may call it. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ final class Reducer {
   /** By scan, the batches of earlier merges that the scanners were told not to send again. */
   private final Map<Integer, Map<Long, List<ByteString>>> held = new ConcurrentHashMap<>();
 
+  /** By id and scan, the batches that came before the candidates were known. */
+  private final Map<EarlyBatch, List<ByteString>> early = new HashMap<>();
+
+  private record EarlyBatch(long id, int scan) {}
+
   private List<Part> parts = new ArrayList<>();
   private int finishedSenders;
   private boolean pruned;
@@ -67,6 +73,15 @@ final class Reducer {
     parts.addAll(more.getPartsList());
     finishedSenders += more.getLast() ? 1 : 0;
     stepIfComplete();
+  }
+
+  /** They come before their sender's counts, so no worker reads them yet. */
+  void onEarlyCounts(Parts more) {
+    for (Part part : more.getPartsList()) {
+      early
+          .computeIfAbsent(new EarlyBatch(part.getBatch(), part.getScan()), _ -> new ArrayList<>())
+          .add(part.getData());
+    }
   }
 
   private void stepIfComplete() {
@@ -132,7 +147,9 @@ final class Reducer {
     Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
     for (Part part : counts) {
       for (long id : part.getHeldBatchesList()) {
-        batches.put(id, requireNonNull(requireNonNull(held.get(index)).get(id)));
+        List<ByteString> ofEarlierMerge = requireNonNull(held.get(index)).get(id);
+        batches.put(
+            id, requireNonNull(early.getOrDefault(new EarlyBatch(id, index), ofEarlierMerge)));
       }
       if (part.getHeldBatchesCount() == 0) {
         batches.computeIfAbsent(part.getBatch(), _ -> new ArrayList<>()).add(part.getData());

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -70,6 +72,15 @@ final class Scanner {
   private final Map<Integer, Scans> requests = new HashMap<>();
 
   private final List<Runnable> awaitingScans = new ArrayList<>();
+
+  /** Each completes, on the owning thread, when that shard's early counts have been sent. */
+  private final Map<Shard, CompletableFuture<Void>> earlyShards = new HashMap<>();
+
+  private final Map<ScanPartition, SentCounts> earlyCounts = new ConcurrentHashMap<>();
+
+  private record Shard(int group, int index) {}
+
+  private record ScanPartition(int group, int scan, int partition) {}
 
   private int waitingFor;
 
@@ -292,10 +303,71 @@ final class Scanner {
       merge.runScans(
           request.getShards(),
           () -> sketch(request, shard),
-          parts ->
-              merge.sendParts(
-                  merge.reducerOf(group, shard), parts, merge.message(group, shard)::setSketches));
+          parts -> {
+            merge.sendParts(
+                merge.reducerOf(group, shard), parts, merge.message(group, shard)::setSketches);
+            if (shard < request.getGuessedShards()
+                && !merge.request.getRevision()
+                && precombiner.hasSetsOf(merge.rows)) {
+              sendEarlyCounts(group, request, shard);
+            }
+          });
     }
+  }
+
+  /**
+   * Counts the buckets that are heavy here while the sketch is on its way. They have most of the
+   * bytes, which then cross the links while the reducer finds the candidates, and not afterwards.
+   */
+  private void sendEarlyCounts(int group, Scans guess, int shard) {
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    earlyShards.put(new Shard(group, shard), sent);
+    // Every sketch goes first.
+    merge.runScans(
+        0,
+        () -> countEarly(group, guess, shard),
+        parts -> {
+          if (!parts.isEmpty()) {
+            merge.sendParts(
+                merge.reducerOf(group, shard), parts, merge.message(group, shard)::setEarlyCounts);
+          }
+          sent.complete(null);
+        });
+  }
+
+  private List<DividedTask<List<Part>>> countEarly(int group, Scans guess, int shard) {
+    List<DividedTask<List<Part>>> parts = new ArrayList<>();
+    for (int index = 0; index < guess.getScansCount(); index++) {
+      int partition = Shards.partitionIn(guess, guess.getScans(index), shard);
+      if (partition < guess.getScans(index).getPartitions()) {
+        Scan scan = guess.getScans(index);
+        ScanPartition place = new ScanPartition(group, index, partition);
+        parts.add(merge.builtPartsOf(index, () -> countEarly(atOwnLevelIfGuessed(scan), place)));
+      }
+    }
+    return parts;
+  }
+
+  private DividedTask<List<Part.Builder>> countEarly(Scan scan, ScanPartition place) {
+    Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
+    RowScan rows = rowsOf(scan);
+    ReadySets ready = precombiner.setsOf(merge.rows, measurement, place.partition());
+    if (ready == null || !ready.suit(scan, rows.senders())) {
+      return DividedTask.done(List.of());
+    }
+    RowMark mark = RowMark.set(merge.rows, measurement);
+    BitSet likely = ready.buckets();
+    long[] bits = Arrays.copyOf(likely.toLongArray(), scan.getBuckets() / Long.SIZE);
+    return rows.count(scan, place.partition(), bits, ready)
+        .then(
+            sets -> {
+              if (!sets.isEmpty()) {
+                Map<Long, List<ByteString>> batch = Map.of(merge.ownEarlyBatch(), sets);
+                earlyCounts.put(
+                    place, new SentCounts(scan, rows.senders(), likely, new BitSet(), mark, batch));
+              }
+              return SentCounts.partsOf(merge.ownEarlyBatch(), sets);
+            });
   }
 
   private List<DividedTask<List<Part>>> sketch(Scans request, int shard) {
@@ -341,31 +413,39 @@ final class Scanner {
       awaitingScans.add(() -> onCandidates(group, shard, candidates));
       return;
     }
+    CompletableFuture<Void> early = earlyShards.remove(new Shard(group, shard));
+    if (early != null) {
+      var unused = early.thenRun(() -> onCandidates(group, shard, candidates));
+      return;
+    }
     merge.runScans(
         request.getShards(),
-        () -> count(request, shard, candidates),
+        () -> count(group, request, shard, candidates),
         parts ->
             merge.sendParts(
                 merge.reducerOf(group, shard), parts, merge.message(group, shard)::setCounts));
   }
 
-  private List<DividedTask<List<Part>>> count(Scans request, int shard, Parts candidates) {
+  private List<DividedTask<List<Part>>> count(
+      int group, Scans request, int shard, Parts candidates) {
     List<DividedTask<List<Part>>> parts = new ArrayList<>();
     for (Part each : candidates.getPartsList()) {
       Scan scan = request.getScans(each.getScan());
       int partition = Shards.partitionIn(request, scan, shard);
+      ScanPartition place = new ScanPartition(group, each.getScan(), partition);
       parts.add(
           each.getFailed()
               ? DividedTask.done(List.of(each))
               : merge.builtPartsOf(
-                  each.getScan(), () -> count(scan, partition, each, request.getLacksSwitches())));
+                  each.getScan(), () -> count(scan, place, each, request.getLacksSwitches())));
     }
     return parts;
   }
 
   /** Counts one partition, or only what is new in it if an earlier merge's counts are kept. */
   private DividedTask<List<Part.Builder>> count(
-      Scan scan, int partition, Part candidates, boolean keeps) {
+      Scan scan, ScanPartition inMerge, Part candidates, boolean keeps) {
+    int partition = inMerge.partition();
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     RowScan rows = rowsOf(scan);
     long[] bits = Sketch.bitsOf(candidates.getData());
@@ -375,7 +455,12 @@ final class Scanner {
     }
     RowMark mark = RowMark.set(merge.rows, measurement);
     KeptCounts.Place place = merge.placeOf(scan, partition);
-    SentCounts earlier = merge.request.getRevision() ? kept.sent(merge.rows, place) : null;
+    SentCounts earlier =
+        merge.request.getRevision() ? kept.sent(merge.rows, place) : earlyCounts.get(inMerge);
+    List<Long> held =
+        merge.request.getRevision()
+            ? candidates.getHeldBatchesList()
+            : List.of(merge.ownEarlyBatch());
     Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
     List<Part.Builder> parts = new ArrayList<>();
     BitSet partBuckets = new BitSet();
@@ -384,7 +469,7 @@ final class Scanner {
       chosen.or(earlier.buckets());
       partBuckets.or(earlier.partBuckets());
       batches.putAll(earlier.batches());
-      parts.addAll(earlier.partsFor(candidates.getHeldBatchesList()));
+      parts.addAll(earlier.partsFor(held));
       counting = rows.countRest(scan, partition, chosen, earlier);
     } else {
       ReadySets ready = precombiner.setsOf(merge.rows, measurement, partition);

@@ -95,6 +95,12 @@ public final class MergeScheduler {
   /** Before the close. A request has arrived by then over the longest way, with time to spare. */
   private static final int STAND_AHEAD_MS = 400;
 
+  /**
+   * A large epoch's revision begins no nearer to a close, since its messages would hold up the
+   * first answers'. It takes up to 1.3 s across sites, and the rows are then sorted.
+   */
+  private static final int LARGE_REVISION_MS = 1_700;
+
   /** What a merge is waiting for. Its only move is a release, which makes it run. */
   private enum Stage {
     /** The switches that its request names as awaited, or a release. */
@@ -485,12 +491,18 @@ public final class MergeScheduler {
         && hasWaited
         && mesh.disks().room().takesRevisions()
         && isQuiet()
+        && hasTimeForRevision(epoch)
         && (!isShort() || hasRoom())) {
       state.windowsWait = earlier > 0;
       start(epoch, state, owed.trigger(), ready, owed.reports(), earlier, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
+  }
+
+  private boolean hasTimeForRevision(long epoch) {
+    long untilCloseMs = -sinceCloseMs(Epochs.at(mesh.time().nowMs()));
+    return untilCloseMs > LARGE_REVISION_MS || !timing.isLarge(epoch);
   }
 
   private int revisionDelayMs(long epoch, Catalog catalog) {
@@ -765,7 +777,7 @@ public final class MergeScheduler {
     request.setSeed(random.nextLong()).setGroups(attempt.groupsLeft);
     attempt.shares.describe(request, host.log().catalog(), host.log()::isLeader);
     if (!attempt.isRevision) {
-      request.addAllGuesses(merges.guessScans(attempt.queries));
+      request.addAllGuesses(merges.guessScans(epoch, attempt.queries));
     }
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     for (PlannedQuery query : attempt.queries) {

@@ -163,6 +163,16 @@ public final class ReportLocations {
     return coordinators.stream().anyMatch(each -> heldBy(each, epoch).getLarge());
   }
 
+  /**
+   * The same for this node alone, which it can tell of the open epoch too.
+   *
+   * @param part of the epoch's bytes, which are taken to have come so far
+   */
+  boolean isLargeHere(long epoch, double part) {
+    EpochReports held = store.epochs().get(epoch);
+    return held != null && held.ownBytes() > part * largeBytes;
+  }
+
   long bytesHere(long epoch) {
     EpochReports held = store.epochs().get(epoch);
     return held == null ? 0 : held.bytes();

@@ -1,6 +1,8 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongPredicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
@@ -18,7 +20,7 @@ import org.highwater.core.time.TimeBudget;
  * switch for a moment. So nothing is done while the lacking reports are about to come, or have come
  * and only await their merge. Nor is a costly epoch copied or written while the coordinators are
  * short of processors, since that would make the next epoch late too. See
- * journal/twins-or-lazy-copies.md.
+ * journal/twins-or-lazy-copies.md, and for large epochs journal/the-wait-in-three-rough-sites.md.
  */
 public final class RevisionSafeguards {
   /** How soon an epoch will have all of some switches in its answers. */
@@ -30,6 +32,9 @@ public final class RevisionSafeguards {
     /** Some switch is away or far behind, or the epoch has waited for long. */
     DISTANT
   }
+
+  /** The last sort and the combining of coupons begin within this time. */
+  private static final int QUIET_BEFORE_CLOSE_MS = 400;
 
   private final TimeBudget budget;
   private final PeerMesh mesh;
@@ -66,10 +71,7 @@ public final class RevisionSafeguards {
       if (!watermark.awaitsAnswerOrSwitch(epoch) || !isAffordable(held)) {
         continue;
       }
-      lasts =
-          lasts
-              || (sinceCloseMs >= Epochs.DEADLINE_MS
-                  && outlook(epoch, catalog, catalog.enrolled().toBitSet()) != Outlook.SOON);
+      lasts = lasts || (sinceCloseMs >= Epochs.DEADLINE_MS && nextEpochsWillWait(epoch, catalog));
       if (!held.toCopy().copiesAll() && (lasts || isDueForCopies(held, catalog))) {
         held.toCopy().copyAll();
       }
@@ -77,6 +79,24 @@ public final class RevisionSafeguards {
         saved.saveAhead(held);
       }
     }
+  }
+
+  /**
+   * The first epoch whose copies may be sent now. A large epoch's close needs the links and the
+   * processors, so a backlog's copies wait for its answers, and all others wait for its merge.
+   *
+   * @param isMerging whether a merge of an epoch is under way, with all the switches that it needs
+   */
+  public long firstEpochToCopy(LongPredicate isMerging) {
+    long nowMs = mesh.time().nowMs();
+    long epoch = Epochs.at(nowMs + QUIET_BEFORE_CLOSE_MS) - 1;
+    if (!locations.isLargeHere(epoch, /* part= */ 0.75)
+        || (sinceCloseMs(epoch) >= 0 && !watermark.isClosing(nowMs))) {
+      return Long.MIN_VALUE;
+    }
+    return sinceCloseMs(epoch) < budget.cutoffMs() && isMerging.test(epoch)
+        ? Long.MAX_VALUE
+        : epoch;
   }
 
   private boolean isDueForCopies(EpochReports held, Catalog catalog) {
@@ -89,12 +109,32 @@ public final class RevisionSafeguards {
         sinceCloseMs(epoch) >= budget.copyAllMs()
             && watermark.isClosing(mesh.time().nowMs())
             && epoch == Epochs.at(mesh.time().nowMs()) - 1;
-    return (isLate && held.toCopy().isQuickToCopy())
+    return (isLate && held.toCopy().isQuickToCopy() && !needsTheProcessors(epoch, catalog))
         || switch (outlook(epoch, catalog, catalog.enrolled().toBitSet())) {
           case SOON -> false;
           case DOUBTFUL -> !isLate;
           case DISTANT -> true;
         };
+  }
+
+  /** Whether it is a large epoch with all its awaited switches, whose merge can still be quick. */
+  private boolean needsTheProcessors(long epoch, Catalog catalog) {
+    List<String> view = mesh.view().members();
+    return sinceCloseMs(epoch) < budget.cutoffMs()
+        && locations.isLarge(epoch, view)
+        && expected.awaited(epoch, catalog, locations.whole(epoch, view)).isEmpty();
+  }
+
+  /**
+   * A switch that is back delivers the open epoch first. So a large backlog, which takes long to
+   * send and to merge, says nothing of the next epochs unless a switch is still away.
+   */
+  private boolean nextEpochsWillWait(long epoch, Catalog catalog) {
+    BitSet enrolled = catalog.enrolled().toBitSet();
+    return outlook(epoch, catalog, enrolled) != Outlook.SOON
+        && (!locations.isLarge(epoch, mesh.view().members())
+            || !mesh.hasMajority()
+            || !without(enrolled, expected.keepingUp()).isEmpty());
   }
 
   /** Whether the epoch is to be written, if it is held. */

@@ -22,6 +22,7 @@ import org.highwater.aggregation.publish.RevisionSafeguards;
 import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.publish.UnfinishedEpochs;
 import org.highwater.aggregation.publish.UnfinishedEpochs.Service;
+import org.highwater.aggregation.publish.WarmLinks;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportDisk;
@@ -114,6 +115,7 @@ public final class ReportNode {
   private final AwaitedReports awaited;
   private final ReportLocations locations;
   private final RevisionSafeguards safeguards;
+  private final WarmLinks warmLinks;
   private final Ingest ingest;
   private final LostSites lostSites;
   private final EarlyDetector early;
@@ -177,6 +179,7 @@ public final class ReportNode {
         new ExpectedSwitches(mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin);
     safeguards =
         new RevisionSafeguards(budget, mesh, store, locations, watermark, awaited, expected);
+    warmLinks = new WarmLinks(name, mesh, locations);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
@@ -280,12 +283,14 @@ public final class ReportNode {
       mesh.disks().setOwn(log.diskRoom());
       safeguards.tick(catalog, saved);
       List<String> viewBefore = mesh.view().members();
+      mesh.copyOnlyFrom(safeguards.firstEpochToCopy(epoch -> merges.isMerging(epoch, viewBefore)));
       mesh.tick(
           watermark.firstOpenEpoch(),
           watermark.isClosing(time.nowMs()),
           inTouch,
           workers.isStarved(now));
       lostSites.tick(catalog, now);
+      warmLinks.tick(catalog);
       time.provenOffsetMs().ifPresent(timeMemory::keep);
       if (time.isWitnessed()) {
         // After a long wait for the time, the peers too have yet to tell what they hold.
@@ -577,7 +582,7 @@ public final class ReportNode {
   private void deliver(MergeMessage message) {
     if (message.hasProposed() || message.hasFailed()) {
       scheduler.onOutcome(message);
-    } else {
+    } else if (!message.hasPadding()) {
       merges.onMessage(message);
     }
   }
@@ -611,6 +616,7 @@ public final class ReportNode {
     @Override
     public void onReset(String peer) {
       locations.announceAgain();
+      warmLinks.onReset(peer);
       merges.onReset(peer);
       scheduler.onReset(peer);
     }

@@ -47,6 +47,17 @@ public final class Decoder {
    */
   private static final int SORT_AHEAD_MS = 320;
 
+  /**
+   * Most rows are sorted earlier still, or a busy aggregator would not finish by the close. That
+   * gains 200 ms in three sites: see journal/the-wait-in-three-rough-sites.md.
+   */
+  private static final int FIRST_SORT_MS = 1_200;
+
+  private static final int FIRST_SORT_UNTIL_MS = 900;
+
+  /** One core sorts the rows of fewer bytes of frames in about 30 ms. */
+  private static final int FIRST_SORT_BYTES = 8 << 20;
+
   /** So long before a close and after it, the workers are left to the closing reports. */
   private static final int SORT_UNTIL_MS = 80;
 
@@ -186,7 +197,7 @@ public final class Decoder {
       BitSet late = deferred.apply(held.epoch());
       rows.queueOwnFrames(late);
       // The revision for a deferred switch reads none of the other rows, so they need no sorting.
-      if (!isTimeToSort(now - Epochs.closeMs(held.epoch()))
+      if (!isTimeToSort(now - Epochs.closeMs(held.epoch()), held.ownBytes())
           || (held.epoch() < current && !late.isEmpty())) {
         rows.nextSortMs = now;
       } else if (now >= rows.nextSortMs
@@ -202,8 +213,11 @@ public final class Decoder {
     reserve.growIfNeeded();
   }
 
-  private static boolean isTimeToSort(long sinceCloseMs) {
+  private static boolean isTimeToSort(long sinceCloseMs, long bytes) {
     return sinceCloseMs >= SORT_AGAIN_MS
+        || (bytes >= FIRST_SORT_BYTES
+            && sinceCloseMs >= -FIRST_SORT_MS
+            && sinceCloseMs < -FIRST_SORT_UNTIL_MS)
         || (sinceCloseMs >= -SORT_AHEAD_MS && sinceCloseMs < -SORT_UNTIL_MS);
   }
 

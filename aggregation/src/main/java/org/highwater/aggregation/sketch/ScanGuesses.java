@@ -4,8 +4,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Threshold;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
@@ -28,7 +31,13 @@ public final class ScanGuesses {
 
   private static final int MAX_FALL = 16;
 
-  private record Last(long epoch, Scan scan) {}
+  /** A first guess has up to 64 kB of buckets, which a whole new mix would spend 500 times. */
+  private static final int MAX_NEW_QUERIES = 32;
+
+  /** With fewer rows here, such a sketch can outweigh the merge's other bytes on a narrow link. */
+  private static final int MIN_WORDS_FOR_FIRST_GUESS = 1 << 20;
+
+  private record Last(long epoch, Scan scan, boolean isMadeUp) {}
 
   private final Map<Long, Last> byQuery = new HashMap<>();
   private final Map<Integer, Integer> shardsByGroup = new HashMap<>();
@@ -39,7 +48,7 @@ public final class ScanGuesses {
     shardsByGroup.put(group, scans.getBestShards());
     for (Scan scan : scans.getScansList()) {
       if (!scan.getUnused()) {
-        byQuery.put(scan.getQuery(), new Last(epoch, next(scan)));
+        byQuery.put(scan.getQuery(), new Last(epoch, next(scan), /* isMadeUp= */ false));
       }
     }
   }
@@ -54,6 +63,42 @@ public final class ScanGuesses {
         .setPartitions(scan.getBestPartitions())
         .setBuckets(scan.getBestBuckets())
         .build();
+  }
+
+  /**
+   * Makes up a guess for each of these queries that begins with the epoch of these rows, unless
+   * they are many or the rows are few. One scan without a guess would cost its whole group two more
+   * trips.
+   */
+  public void guessNewQueries(List<PlannedQuery> queries, EpochRows rows) {
+    long epoch = rows.frames().epoch();
+    List<PlannedQuery> fresh =
+        queries.stream()
+            .filter(query -> query.firstEpoch() == epoch && !byQuery.containsKey(query.number()))
+            .filter(query -> rows.schema().indexOf(query.measurement().id()) >= 0)
+            .toList();
+    if (fresh.size() <= MAX_NEW_QUERIES && rows.words() >= MIN_WORDS_FOR_FIRST_GUESS) {
+      for (PlannedQuery query : fresh) {
+        double total = networkTotal(queries, query.query().measure());
+        Scan scan = FirstGuess.of(query, rows.of(query.measurement()), total);
+        byQuery.put(query.number(), new Last(epoch, scan, /* isMadeUp= */ true));
+      }
+    }
+  }
+
+  /** As the cutoff of some share of it implies; 0 if none is known. */
+  private double networkTotal(List<PlannedQuery> queries, Measure measure) {
+    double total = 0;
+    for (PlannedQuery each : queries) {
+      Last last = byQuery.get(each.number());
+      if (last != null
+          && !last.isMadeUp()
+          && each.query().threshold() instanceof Threshold.ShareOfTotal share
+          && each.query().measure().equals(measure)) {
+        total = Math.max(total, last.scan().getCutoff() / share.value());
+      }
+    }
+    return total;
   }
 
   /** The scans that these queries of one group are likely to need. */

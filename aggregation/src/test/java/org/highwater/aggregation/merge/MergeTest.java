@@ -160,12 +160,20 @@ class MergeTest {
    */
   @Example
   void couponsThatWereCombinedAheadAreTheOnesSent() {
-    assertThat(checkWithLateCoupons(1, LocalMerge::sortAhead))
-        .isGreaterThan(checkWithLateCoupons(1, LocalMerge::decode));
+    assertThat(checkWithLateCoupons(1, LocalMerge::sortAhead).all())
+        .isGreaterThan(checkWithLateCoupons(1, LocalMerge::decode).all());
   }
 
+  @Example
+  void mostCouponsLeaveBeforeTheCandidatesAreKnown() {
+    CountBytes sent = checkWithLateCoupons(1, LocalMerge::sortAhead);
+    assertThat(sent.early()).isGreaterThan(sent.all() * 3 / 4);
+  }
+
+  private record CountBytes(long early, long all) {}
+
   /** Returns the bytes of the counts in the merge of all switches. */
-  private static long checkWithLateCoupons(long seed, Consumer<LocalMerge> beforeTheClose) {
+  private static CountBytes checkWithLateCoupons(long seed, Consumer<LocalMerge> beforeTheClose) {
     Random random = new Random(seed);
     Epoch epoch = new Epoch(random.nextBoolean() ? SOURCE : BOTH, DISTINCT, 400, random);
     LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 1 + random.nextInt(2), seed);
@@ -186,11 +194,12 @@ class MergeTest {
     afterwards.forEach(Runnable::run);
 
     assertThat(epoch.check(merge, _ -> true).keys()).hasSizeGreaterThan(10);
+    long early = merge.sentBytes().getOrDefault(MergeMessage.StepCase.EARLY_COUNTS, 0L);
     long bytes = requireNonNull(merge.sentBytes().get(MergeMessage.StepCase.COUNTS));
     int absent = random.nextInt(SWITCHES);
     epoch.check(merge, device -> device != absent);
     epoch.check(merge, device -> device < SWITCHES - 1);
-    return bytes;
+    return new CountBytes(early, early + bytes);
   }
 
   @Example

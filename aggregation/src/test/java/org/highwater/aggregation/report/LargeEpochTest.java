@@ -2,16 +2,24 @@ package org.highwater.aggregation.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.message.MergeMessage;
+import org.highwater.wire.message.PeerMessage;
+import org.highwater.wire.message.Scans;
 import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,18 +65,97 @@ class LargeEpochTest {
     assertThat(mergesAfterAPause("c", 1_700)).isGreaterThan(1);
   }
 
-  /** How many merges propose answers while the first one waits for the log. */
-  private static int mergesAfterAPause(String node, int pauseMs) {
+  /** The merge never ends here, since the log commits nothing. */
+  @Test
+  void spareCopiesWaitForItsMergeUntilTheCutoff() {
+    ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());
+    cluster.dropsProposals = true;
+    cluster.run(900);
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+    cluster.run(300);
+    assertThat(cluster.proposedAnswers).isPositive();
+    AtomicInteger copies = new AtomicInteger();
+    cluster.betweenNodes =
+        message -> {
+          copies.addAndGet(Messages.isFrame(message) ? 1 : 0);
+          return message;
+        };
+
+    sendAMegabyte(cluster, "a", 4, FuzzTargets.EPOCH + 1);
+    cluster.run(1_000);
+    assertThat(copies).hasValue(0);
+    cluster.run(700);
+    assertThat(copies).hasPositiveValue();
+  }
+
+  @Test
+  void itsLinksToOtherSitesAreWarmedOnceBeforeTheClose() {
+    assertThat(paddingBytes(member -> member.name().equals("c") ? member.inSite("far") : member))
+        .isEqualTo(3 << 20);
+    assertThat(paddingBytes(UnaryOperator.identity())).isZero();
+  }
+
+  @Test
+  void itsNewQueriesNeedNoSecondRoundOfSketches() {
+    ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());
+    List<Scans> scans = new ArrayList<>();
+    cluster.betweenNodes =
+        message -> {
+          if (stepIn(message).hasScans()) {
+            scans.add(stepIn(message).getScans());
+          }
+          return message;
+        };
+    cluster.run(900);
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+
+    cluster.run(300);
+
+    assertThat(scans).isNotEmpty().allMatch(each -> each.getShards() == each.getGuessedShards());
+  }
+
+  private static MergeMessage stepIn(byte[] message) {
+    return Messages.isFrame(message)
+        ? MergeMessage.getDefaultInstance()
+        : Messages.parseControl(message, PeerMessage.parser()).getMerge();
+  }
+
+  /** The next epoch is large at "a" alone. */
+  private static int paddingBytes(UnaryOperator<Member> placed) {
+    ReportNodeFixture cluster = largeCluster(placed);
+    AtomicInteger bytes = new AtomicInteger();
+    cluster.betweenNodes =
+        message -> {
+          bytes.addAndGet(stepIn(message).getPadding().size());
+          return message;
+        };
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+    cluster.run(3_000);
+    for (int id = 4; id < 24; id++) {
+      sendAMegabyte(cluster, "a", id, FuzzTargets.EPOCH + 1);
+    }
+    cluster.run(2_500);
+    return bytes.get();
+  }
+
+  /** Every switch but the honest one has reported, 800 ms before the close. */
+  private static ReportNodeFixture largeCluster(UnaryOperator<Member> placed) {
     ReportNodeFixture cluster = new ReportNodeFixture(List.of("a", "b", "c"));
     DeviceSet fleet = DeviceSet.parse("0-23");
-    cluster.catalog =
-        new Catalog(cluster.catalog.plan(), fleet, cluster.catalog.members(), Set.of());
-    cluster.dropsProposals = true;
+    List<Member> members = cluster.catalog.members().stream().map(placed).toList();
+    cluster.catalog = new Catalog(cluster.catalog.plan(), fleet, members, Set.of());
     cluster.run(100);
     cluster.hostile.receive(FuzzTargets.HONEST_FRAME);
     for (int id = 2; id < fleet.size(); id++) {
       sendAMegabyte(cluster, id == 2 ? "b" : id == 3 ? "c" : "a", id);
     }
+    return cluster;
+  }
+
+  /** How many merges propose answers while the first one waits for the log. */
+  private static int mergesAfterAPause(String node, int pauseMs) {
+    ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());
+    cluster.dropsProposals = true;
     cluster.run(900);
     cluster.honest.receive(FuzzTargets.HONEST_FRAME);
     cluster.run(300);
@@ -83,13 +170,17 @@ class LargeEpochTest {
   }
 
   private static void sendAMegabyte(ReportNodeFixture cluster, String home, int id) {
+    sendAMegabyte(cluster, home, id, FuzzTargets.EPOCH);
+  }
+
+  private static void sendAMegabyte(ReportNodeFixture cluster, String home, int id, long epoch) {
     ReportNodeFixture.Link link =
         cluster
         .new Link(
             cluster.nodes.get(home).switches(), Identity.Role.SWITCH, "switch-" + id, _ -> {});
     link.receive(cluster.status(true, 1));
     FrameBuilder frames = new FrameBuilder((_, frame, _) -> link.receive(frame));
-    frames.open(FuzzTargets.EPOCH);
+    frames.open(epoch);
     Measurement sum = FuzzTargets.PLAN.queries().getFirst().measurement();
     KeyLayout layout = new KeyLayout(sum.key());
     BlockBuilder block = new BlockBuilder();
