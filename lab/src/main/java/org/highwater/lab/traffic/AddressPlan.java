@@ -20,7 +20,11 @@ public final class AddressPlan {
   public static final int CUSTOMERS = 256;
 
   static final int SWITCHES_PER_REGION = 4;
-  static final int MAX_SWITCHES = (64 << 8) * SWITCHES_PER_REGION;
+  private static final int REGIONAL_BLOCKS = 64 << 8;
+
+  /** In a fleet of over 65,536, up to four regions share a block. */
+  static final int MAX_SWITCHES = 4 * REGIONAL_BLOCKS * SWITCHES_PER_REGION;
+
   static final int MAX_ATTACHMENTS = 8;
 
   /** A block of sources is its first address, and in the low bits a mask of the /8s it spans. */
@@ -57,7 +61,7 @@ public final class AddressPlan {
   }
 
   static int regionalBlock(int region) {
-    return (32 << 24) + (region << 16);
+    return (32 << 24) + ((region % REGIONAL_BLOCKS) << 16);
   }
 
   static int customerBlock(int customer) {
