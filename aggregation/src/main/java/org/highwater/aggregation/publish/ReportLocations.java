@@ -26,6 +26,9 @@ public final class ReportLocations {
    */
   private static final int BYTES_PER_HEARTBEAT = 1 << 16;
 
+  /** An epoch that would be large on so many aggregators is large on any more. */
+  private static final int USUAL_AGGREGATORS = 5;
+
   /** About 20 kB. */
   private static final int GAPS_PER_HOLDING = 1_000;
 
@@ -43,7 +46,8 @@ public final class ReportLocations {
   }
 
   private final ReportStore store;
-  private final long largeBytes;
+  private final long soloBytes;
+  private long largeBytes;
 
   /** As they came, since a bit set is as long as its highest id. */
   private final NavigableMap<Long, Map<String, Holding>> epochs = new TreeMap<>();
@@ -55,11 +59,17 @@ public final class ReportLocations {
   private final Map<Long, Integer> gapsTold = new HashMap<>();
 
   /**
-   * @param largeBytes the most that this node can merge alone
+   * @param soloBytes the most that this node can merge alone
    */
-  public ReportLocations(ReportStore store, long largeBytes) {
-    this.largeBytes = largeBytes;
+  public ReportLocations(ReportStore store, long soloBytes) {
+    this.soloBytes = soloBytes;
+    largeBytes = soloBytes;
     this.store = store;
+  }
+
+  /** Spreading an epoch over more aggregators leaves each one's last resort fewer of its switches. */
+  public void setAggregators(int count) {
+    largeBytes = soloBytes * USUAL_AGGREGATORS / Math.max(USUAL_AGGREGATORS, count);
   }
 
   /**

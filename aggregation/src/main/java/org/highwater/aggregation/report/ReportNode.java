@@ -414,6 +414,7 @@ public final class ReportNode {
       }
       catalog = latest;
       mesh.setCatalog(catalog);
+      locations.setAggregators(catalog.aggregators().size());
       ingest.setCatalog(catalog);
       tuner.setPlan(catalog.plan());
       early.setPlan(catalog.plan());
