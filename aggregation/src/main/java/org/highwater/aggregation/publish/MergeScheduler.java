@@ -84,6 +84,12 @@ public final class MergeScheduler {
   private static final int MAX_MERGES = 1 + Placement.MAX_FAILURES;
 
   /**
+   * Checking a standing merge's queries at every tick took a seventh of this thread in a close with
+   * 2,000. So a check is followed by a millisecond's rest for every so many, unless the plan changes.
+   */
+  private static final int QUERIES_A_MS_OF_REST = 20;
+
+  /**
    * An epoch with so many queries, switches or bytes at one node is of full size. A smaller merge
    * mostly waits for messages, so more of them run at once. Chosen by judgement.
    */
@@ -130,6 +136,11 @@ public final class MergeScheduler {
 
     /** While it stands, when no switch was last known to have come to the wrong participant. */
     long deliveredMs;
+
+    /** When its queries were last found to be the right ones, and by which version of the plan. */
+    long checkedMs;
+
+    long checkedPlan = -1;
 
     boolean isRevision;
 
@@ -665,6 +676,13 @@ public final class MergeScheduler {
 
   /** After the close it may have answered some of them already. */
   private boolean asksTheRightQueries(long epoch, Attempt attempt, Catalog catalog) {
+    long now = host.clock().monotonicMs();
+    if (catalog.plan().version() == attempt.checkedPlan
+        && now - attempt.checkedMs < attempt.queries.size() / QUERIES_A_MS_OF_REST) {
+      return true;
+    }
+    attempt.checkedPlan = catalog.plan().version();
+    attempt.checkedMs = now;
     List<PlannedQuery> lacking = unanswered(epoch, catalog);
     return lacking.equals(attempt.queries)
         || (sinceCloseMs(epoch) >= 0

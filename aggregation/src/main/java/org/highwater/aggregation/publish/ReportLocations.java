@@ -52,6 +52,9 @@ public final class ReportLocations {
   /** As they came, since a bit set is as long as its highest id. */
   private final NavigableMap<Long, Map<String, Holding>> epochs = new TreeMap<>();
 
+  /** By epoch and coordinator, for the newest two, which are asked about at every tick of a close. */
+  private final NavigableMap<Long, Map<String, BitSet>> wholeAsRead = new TreeMap<>();
+
   /** By epoch, the version of this node's holding that the peers were last sent. */
   private final Map<Long, Integer> announced = new TreeMap<>();
 
@@ -142,15 +145,19 @@ public final class ReportLocations {
 
   public void onHolding(String coordinator, Holding holding) {
     epochs.computeIfAbsent(holding.getEpoch(), epoch -> new HashMap<>()).put(coordinator, holding);
+    wholeAsRead.computeIfAbsent(holding.getEpoch(), _ -> new HashMap<>()).remove(coordinator);
+    wholeAsRead.headMap(wholeAsRead.lastKey() - 1).clear();
   }
 
   /** That coordinator has restarted, and holds nothing. */
   public void forget(String coordinator) {
     epochs.values().forEach(byCoordinator -> byCoordinator.remove(coordinator));
+    wholeAsRead.values().forEach(byCoordinator -> byCoordinator.remove(coordinator));
   }
 
   public void forgetBefore(long epoch) {
     epochs.headMap(epoch).clear();
+    wholeAsRead.headMap(epoch).clear();
   }
 
   /** The epochs that some coordinator has told of, in order. Not a copy. */
@@ -161,7 +168,10 @@ public final class ReportLocations {
   /** The switches that at least one of these coordinators has whole. */
   public BitSet whole(long epoch, List<String> coordinators) {
     BitSet whole = new BitSet();
-    coordinators.forEach(each -> whole.or(SwitchSets.read(heldBy(each, epoch).getWhole())));
+    Map<String, BitSet> read = wholeAsRead.getOrDefault(epoch, new HashMap<>());
+    for (String each : coordinators) {
+      whole.or(read.computeIfAbsent(each, _ -> SwitchSets.read(heldBy(each, epoch).getWhole())));
+    }
     return whole;
   }
 
