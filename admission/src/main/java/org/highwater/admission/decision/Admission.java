@@ -334,7 +334,7 @@ public final class Admission implements AutoCloseable {
     boolean isNeeded = startMs - neededMs < demandMs;
     if (standsBy && isNeeded) {
       schedule.forget();
-    } else if (startMs < pollAtMs && waiting.isEmpty()) {
+    } else if (startMs < pollAtMs && waiting.isEmpty() && !awaitsFirstSnapshot(startMs)) {
       return;
     }
     try {
@@ -357,6 +357,10 @@ public final class Admission implements AutoCloseable {
       } else if (coverage.lacksSwitches()) {
         trust.withdraw();
         schedule.forget();
+        if (startMs - requestedMs >= demandMs) {
+          // A large fleet's statistics are incomplete just when processors are short.
+          pollAtMs = startMs + Math.min(MAX_POLL_REST_MS, catalog.get().enrolled().size() / MESSAGES_A_MS_OF_REST);
+        }
       }
       waiting.removeIf(
           each ->
@@ -365,6 +369,10 @@ public final class Admission implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("Could not refresh the traffic snapshot", e);
     }
+  }
+
+  private boolean awaitsFirstSnapshot(long nowMs) {
+    return nowMs - requestedMs < demandMs && coverage.lacksSwitches();
   }
 
   private void readRates() {

@@ -1,5 +1,8 @@
 package org.highwater.aggregation.cluster;
 
+import org.highwater.aggregation.store.EpochReports;
+import java.util.Map;
+import java.util.BitSet;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
@@ -76,16 +79,23 @@ final class SpareCopies {
 
   /** An aggregator that stands in for a holder in another site is sent what that one was sent. */
   void setView(MembershipView view) {
-    if (switchHolders.setView(view.members())) {
-      for (Peer peer : peers) {
-        String other = peer.member.name();
-        peer.replication.sendAgain(
-            store,
-            device ->
-                switchHolders.isFirstElsewhere(other, device)
-                    && !switchHolders.of(device).contains(other));
+    Map<String, BitSet> standIns = switchHolders.setView(view.members(), this::switchesCopiedWhole);
+    for (Peer peer : peers) {
+      BitSet switches = standIns.get(peer.member.name());
+      if (switches != null) {
+        peer.replication.sendAgain(store, switches::get);
       }
     }
+  }
+
+  private BitSet switchesCopiedWhole() {
+    BitSet switches = new BitSet();
+    for (EpochReports held : store.epochs().values()) {
+      if (held.toCopy().copiesAll()) {
+        switches.or(held.toCopy().switches());
+      }
+    }
+    return switches;
   }
 
   boolean isAggregator() {

@@ -1,5 +1,8 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -18,12 +21,16 @@ public final class SwitchHolders {
   private final String name;
   private final Int2ObjectMap<List<String>> toldSites = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<List<String>> computed = new Int2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<String> firstElsewhere = new Int2ObjectOpenHashMap<>();
 
-  /** The names of the aggregators in other sites: all, and those in the view. */
+  /** By switch, its order of the aggregators in other sites, as places in {@link #elsewhere}. */
+  private final Int2ObjectMap<int[]> ordersElsewhere = new Int2ObjectOpenHashMap<>();
+
+  /** The names of the aggregators in other sites, and a bit for each that is in the view. */
   private List<String> elsewhere = List.of();
 
-  private List<String> workingElsewhere = List.of();
+  private long workingElsewhere;
+  private List<String> view = List.of();
+
   private List<Member> members = List.of();
   private Placement placement = new Placement(List.of());
   private Map<String, String> nameByAddress = Map.of();
@@ -47,7 +54,9 @@ public final class SwitchHolders {
               .map(Member::name)
               .toList();
       computed.clear();
-      firstElsewhere.clear();
+      ordersElsewhere.clear();
+      workingElsewhere = 0;
+      view = List.of();
     }
   }
 
@@ -56,17 +65,35 @@ public final class SwitchHolders {
     toldSites.put(
         device, nearestSites.stream().limit(Member.MAX_COUNT).filter(Member::isSiteName).toList());
     computed.remove(device);
-    firstElsewhere.remove(device);
+    ordersElsewhere.remove(device);
   }
 
-  /** Returns whether an aggregator in another site has joined or left the view. */
-  boolean setView(List<String> aggregators) {
-    List<String> before = workingElsewhere;
-    workingElsewhere = elsewhere.stream().filter(aggregators::contains).toList();
-    if (!workingElsewhere.equals(before)) {
-      firstElsewhere.clear();
+  /**
+   * Returns by aggregator the switches for which it has just come to stand in for a holder in
+   * another site. The view changes many times a second in an overload, so this does little.
+   *
+   * @param switches those that matter; asked for only if the view has changed outside this site
+   */
+  Map<String, BitSet> setView(List<String> aggregators, Supplier<BitSet> switches) {
+    if (aggregators.equals(view)) {
+      return Map.of();
     }
-    return !workingElsewhere.equals(before);
+    view = aggregators;
+    long before = workingElsewhere;
+    workingElsewhere = 0;
+    for (int place = 0; place < elsewhere.size(); place++) {
+      workingElsewhere |= aggregators.contains(elsewhere.get(place)) ? 1L << place : 0;
+    }
+    Map<String, BitSet> standIns = new HashMap<>();
+    if (workingElsewhere != before) {
+      for (int device : switches.get().stream().toArray()) {
+        String first = firstElsewhere(device, workingElsewhere);
+        if (!first.isEmpty() && !first.equals(firstElsewhere(device, before)) && !of(device).contains(first)) {
+          standIns.computeIfAbsent(first, _ -> new BitSet()).set(device);
+        }
+      }
+    }
+    return standIns;
   }
 
   /**
@@ -74,20 +101,29 @@ public final class SwitchHolders {
    * is the first working one outside this site in the switch's order, and so usually a holder.
    */
   boolean isFirstElsewhere(String aggregator, int device) {
-    if (!workingElsewhere.contains(aggregator) || of(device).size() < 2) {
-      return false;
+    return firstElsewhere(device, workingElsewhere).equals(aggregator);
+  }
+
+  /** Empty if there is none. */
+  private String firstElsewhere(int device, long working) {
+    if (working == 0) {
+      return "";
     }
-    String first = firstElsewhere.get(device);
-    if (first == null) {
-      first =
+    int[] order = ordersElsewhere.get(device);
+    if (order == null) {
+      order =
           placement.order(device, toldSites.getOrDefault(device, ownSite)).stream()
-              .map(nameByAddress::get)
-              .filter(workingElsewhere::contains)
-              .findFirst()
-              .orElse("");
-      firstElsewhere.put(device, first);
+              .mapToInt(address -> elsewhere.indexOf(nameByAddress.get(address)))
+              .filter(place -> place >= 0 && of(device).size() > 1)
+              .toArray();
+      ordersElsewhere.put(device, order);
     }
-    return first.equals(aggregator);
+    for (int place : order) {
+      if ((working >>> place & 1) != 0) {
+        return elsewhere.get(place);
+      }
+    }
+    return "";
   }
 
   /** Their names: the switch's usual home, and then its standbys. See {@link Placement#holders}. */

@@ -616,11 +616,13 @@ public final class MergeScheduler {
   private void stand(long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
     boolean isLarge = lastLargeEpoch >= epoch - 1;
     List<String> view = mesh.view().members();
-    Shares shares = new Shares(locations, epoch, view, available, homes, isLarge);
     BitSet expected = timing.expected(epoch, catalog);
-    if (expected.isEmpty() || !includes(shares.switches(), expected)) {
+    BitSet placed = (BitSet) available.clone();
+    view.forEach(member -> placed.or(homes.apply(member)));
+    if (expected.isEmpty() || !includes(placed, expected)) {
       return;
     }
+    Shares shares = new Shares(locations, epoch, view, available, homes, isLarge);
     Attempt attempt = new Attempt(random.nextLong(), shares, new Reports(shares.switches()));
     attempt.stage = Stage.STANDING;
     attempt.awaited = expected;

@@ -182,14 +182,12 @@ final class FleetRegistry implements Fleet {
     long epoch = Epochs.at(clusterTimeMs());
     BitSet wanted = SwitchSets.read(asking.getStatsWanted());
     wanted.and(switchesAt(self));
-    wanted.and(recentStats.freshIn(epoch));
-    wanted.stream().forEach(id -> to.accept(recentStats.of(id).newest()));
+    recentStats.freshAmong(wanted, epoch).stream().forEach(id -> to.accept(recentStats.of(id).newest()));
     BitSet unknown = SwitchSets.read(asking.getStatsUnknown());
     homes.keySet().stream()
         .filter(name -> !name.equals(self))
         .forEach(name -> unknown.andNot(switchesAt(name)));
-    unknown.and(recentStats.recentIn(epoch));
-    unknown.stream().forEach(id -> to.accept(recentStats.of(id).newest()));
+    recentStats.recentAmong(unknown, epoch).stream().forEach(id -> to.accept(recentStats.of(id).newest()));
   }
 
   /**

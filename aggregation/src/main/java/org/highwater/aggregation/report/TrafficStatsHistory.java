@@ -132,7 +132,7 @@ final class TrafficStatsHistory {
   private static StatsMessage printable(StatsMessage stats) {
     String problem = stats.getProblem();
     String shown = problem.substring(0, Math.min(problem.length(), MAX_PROBLEM_CHARS));
-    shown = CONTROL_CHARACTER.matcher(shown).replaceAll("?");
+    shown = shown.isEmpty() ? shown : CONTROL_CHARACTER.matcher(shown).replaceAll("?");
     List<String> badNames =
         stats.getEventsMap().keySet().stream()
             .filter(EVENT_NAME.asMatchPredicate().negate())
@@ -164,16 +164,26 @@ final class TrafficStatsHistory {
 
   /** A new set of the switches that have a fresh message. Only for the thread that writes. */
   BitSet freshIn(long epoch) {
-    return heardThrough(epoch, lastFreshEpochs);
+    return freshAmong(heardSwitches, epoch);
   }
 
   /** The same, of those that have a recent one. */
   BitSet recentIn(long epoch) {
-    return heardThrough(epoch, lastRecentEpochs);
+    return recentAmong(heardSwitches, epoch);
   }
 
-  private BitSet heardThrough(long epoch, long[] lastEpochs) {
-    BitSet switches = (BitSet) heardSwitches.clone();
+  /** These two look only at those switches. */
+  BitSet freshAmong(BitSet some, long epoch) {
+    return heardThrough(some, epoch, lastFreshEpochs);
+  }
+
+  BitSet recentAmong(BitSet some, long epoch) {
+    return heardThrough(some, epoch, lastRecentEpochs);
+  }
+
+  private BitSet heardThrough(BitSet some, long epoch, long[] lastEpochs) {
+    BitSet switches = (BitSet) some.clone();
+    switches.and(heardSwitches);
     for (int id = switches.nextSetBit(0); id >= 0; id = switches.nextSetBit(id + 1)) {
       if (lastEpochs[id] < epoch) {
         switches.clear(id);

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.store;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -38,6 +39,7 @@ public final class CopyQueue {
   private final Int2IntOpenHashMap sentBytes = new Int2IntOpenHashMap();
 
   private Int2IntMap expectedBytes = new Int2IntOpenHashMap();
+  private final BitSet switches = new BitSet();
   private boolean copiesAll;
   private long heldBackBytes;
   private long newcomersBytes;
@@ -52,6 +54,7 @@ public final class CopyQueue {
    */
   void add(StoredFrame frame, int epochBytes) {
     int device = frame.from().device();
+    switches.set(device);
     if (frame.from().isExcused()) {
       sentBytes.remove(device);
     } else {
@@ -100,6 +103,11 @@ public final class CopyQueue {
 
   public boolean copiesAll() {
     return copiesAll;
+  }
+
+  /** Those of which it has a frame, queued or held back. Not a copy. */
+  public BitSet switches() {
+    return switches;
   }
 
   /** It only grows. Not a copy. */

@@ -1,5 +1,7 @@
 package org.highwater.core.catalog;
 
+import static java.util.stream.Collectors.groupingBy;
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,18 +30,23 @@ public record Site(
   /** Sorted by name. */
   public static List<Site> allOf(Catalog catalog, Fleet fleet, List<Fleet.Device> devices) {
     List<String> withAggregators = Placement.of(catalog).sites();
+    Map<String, List<Fleet.Device>> bySite =
+        withAggregators.size() == 1
+            ? Map.of(withAggregators.getFirst(), devices)
+            : devices.stream().collect(groupingBy(device -> fleet.siteOfSwitch(device.id())));
+    Map<String, String> siteOfHome = new HashMap<>();
     List<Site> sites = new ArrayList<>();
     for (String name : catalog.sites()) {
       BitSet switches = new BitSet();
       BitSet connected = new BitSet();
       BitSet elsewhere = new BitSet();
-      for (Fleet.Device device : devices) {
-        if (withAggregators.equals(List.of(name))
-            || (withAggregators.contains(name) && fleet.siteOfSwitch(device.id()).equals(name))) {
+      if (withAggregators.contains(name)) {
+        for (Fleet.Device device : bySite.getOrDefault(name, List.of())) {
           switches.set(device.id());
           connected.set(device.id(), device.connected());
           elsewhere.set(
-              device.id(), device.home() != null && !catalog.siteOf(device.home()).equals(name));
+              device.id(),
+              device.home() != null && !siteOfHome.computeIfAbsent(device.home(), catalog::siteOf).equals(name));
         }
       }
       List<String> members =

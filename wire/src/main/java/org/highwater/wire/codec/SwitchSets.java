@@ -1,5 +1,6 @@
 package org.highwater.wire.codec;
 
+import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import org.highwater.core.answer.DeviceSet;
@@ -44,13 +45,19 @@ public final class SwitchSets {
     if (bytes.byteAt(0) == BITS) {
       return BitSet.valueOf(bytes.substring(1).asReadOnlyByteBuffer());
     }
-    BitSet ids = new BitSet();
+    // Most ranges of a large fleet are single ids, for which BitSet.set takes several times as long.
+    long[] words = new long[0];
     ByteSource ranges = new ByteSource(bytes.substring(1).toByteArray());
     for (int end = 0; ranges.remaining() > 0; ) {
       int start = end + ranges.varintUpTo(DeviceSet.ID_LIMIT - end);
       end = start + ranges.varintUpTo(DeviceSet.ID_LIMIT - start);
-      ids.set(start, end);
+      if (end >>> 6 >= words.length) {
+        words = Arrays.copyOf(words, 2 * (end >>> 6) + 1);
+      }
+      for (int from = start; from < end; from = (from | 63) + 1) {
+        words[from >>> 6] |= -1L >>> (64 - Math.min(64, end - from)) << from;
+      }
     }
-    return ids;
+    return BitSet.valueOf(words);
   }
 }
