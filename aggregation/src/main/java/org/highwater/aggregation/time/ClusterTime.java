@@ -46,6 +46,9 @@ public final class ClusterTime {
   /** Two right clocks differ by no more than this, with the delay of a message. */
   private static final int AGREEMENT_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
 
+  /** So a home of 1,000 switches tells their clocks no more often than it reads them. */
+  private static final int SWITCHES_A_MS_OF_REST = 4;
+
   /**
    * Statuses queue behind reports. A queue that lasts less than this is no slow clock, unless the
    * switches say so.
@@ -95,6 +98,7 @@ public final class ClusterTime {
   private SwitchClocks homeSwitches = new SwitchClocks();
   private long agreedHereMs = Long.MIN_VALUE / 2;
   private boolean isTimeToAsk;
+  private long toldClocksMs = Long.MIN_VALUE / 2;
   private boolean wasAsked;
   private boolean wantsProof = true;
   private boolean wasAskedForProof;
@@ -275,7 +279,10 @@ public final class ClusterTime {
     long now = clock.monotonicMs();
     heartbeat.setUnixMs(clock.unixMs());
     isTimeToAsk |= !hasPassed();
-    if (isTimeToAsk || wasAsked) {
+    // In a large cluster all peers keep asking, and each reading names thousands of switches.
+    int restMs = Math.min(TimeBudget.SWITCH_HEARTBEAT_MS, homeSwitches.size() / SWITCHES_A_MS_OF_REST);
+    if (isTimeToAsk || (wasAsked && (wasAskedForProof || now - toldClocksMs >= restMs))) {
+      toldClocksMs = now;
       ClockReadings.Builder readings =
           homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
       if (switchesPassed.isKnown()) {
