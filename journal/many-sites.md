@@ -52,7 +52,9 @@ Sites were 90 ms apart. Each row is one run, too short for a p99. Ten sites were
 | 100,000; 32; 8 | with the first two changes below | 67 to 98% of the switches | **collapsed** in the ninth epoch, and then had no switch |
 | the same | with all but the last | 30% of the switches, rising to 99.9% in the 16th epoch | no collapse in 22 epochs. The last seven took 2.7 to 4.4 s, and lacked up to 5.5% |
 
-At 20,000 no answer was wrong: 102,346 were checked for form and planted keys, and 50 against exact counts. The runs at 100,000 were stopped before their check, and their switches are those of one query. A site's loss and a new query were not timed there.
+No answer was wrong. At 20,000, 102,346 were checked for form and planted keys, and 50 against exact counts. In the second run at 100,000 those were 51,344 and 10; after six epochs of warm-up its median wait was 3,609 ms, with 99.98% `ok` and 94.9% of the switches.
+The first was stopped before its check. Each epoch's switches at 100,000 are those of one query, and neither a site's loss nor a new query was timed there.
+In the overload, a coordinator listed all 100,000 switches in 1.2 s (64 MB), the busiest 20 in 0.75 s, and the Fleet page's columns in 0.54 s (14 MB, with most switches' problems).
 
 ### Where the time goes
 
@@ -84,7 +86,7 @@ No time went to disks. **The limit is about 620 ms at 20,000:** the rough fleet'
 Epochs with a single merge were committed at 1,066 to 1,304 ms. The likely cause is loss in the close's burst: one machine of 2,000 players dropped 23,642 of 10 million packets at its tunnel, and had 17,557 TCP timeouts. No single late seal was traced to a drop.
 The next step is a standing merge that takes in a switch which has moved.
 
-From 20,000 to 100,000 switches, sketches and counts grew 3.1 times for 1.6 times the sites, which misses the target. CPU for each switch stayed near 6 ms an epoch: 124 s in all, against 15 to 20 s at each of two sampled coordinators of 32.
+From 20,000 to 100,000 switches, sketches and counts grew 3.1 times for 1.6 times the sites, which misses the target. CPU for each switch and epoch went from 6.2 to 5.4 ms, which meets its target, though the larger fleet reports less for each switch.
 
 ### What the runs changed
 

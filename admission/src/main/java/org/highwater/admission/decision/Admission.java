@@ -359,7 +359,10 @@ public final class Admission implements AutoCloseable {
         schedule.forget();
         if (startMs - requestedMs >= demandMs) {
           // A large fleet's statistics are incomplete just when processors are short.
-          pollAtMs = startMs + Math.min(MAX_POLL_REST_MS, catalog.get().enrolled().size() / MESSAGES_A_MS_OF_REST);
+          pollAtMs =
+              startMs
+                  + Math.min(
+                      MAX_POLL_REST_MS, catalog.get().enrolled().size() / MESSAGES_A_MS_OF_REST);
         }
       }
       waiting.removeIf(

@@ -1,12 +1,12 @@
 package org.highwater.aggregation.cluster;
 
-import org.highwater.aggregation.store.EpochReports;
-import java.util.Map;
-import java.util.BitSet;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;

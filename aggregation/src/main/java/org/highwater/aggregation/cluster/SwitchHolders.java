@@ -1,12 +1,12 @@
 package org.highwater.aggregation.cluster;
 
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -88,7 +88,9 @@ public final class SwitchHolders {
     if (workingElsewhere != before) {
       for (int device : switches.get().stream().toArray()) {
         String first = firstElsewhere(device, workingElsewhere);
-        if (!first.isEmpty() && !first.equals(firstElsewhere(device, before)) && !of(device).contains(first)) {
+        if (!first.isEmpty()
+            && !first.equals(firstElsewhere(device, before))
+            && !of(device).contains(first)) {
           standIns.computeIfAbsent(first, _ -> new BitSet()).set(device);
         }
       }

@@ -85,7 +85,8 @@ public final class MergeScheduler {
 
   /**
    * Checking a standing merge's queries at every tick took a seventh of this thread in a close with
-   * 2,000. So a check is followed by a millisecond's rest for every so many, unless the plan changes.
+   * 2,000. So a check is followed by a millisecond's rest for every so many, unless the plan
+   * changes.
    */
   private static final int QUERIES_A_MS_OF_REST = 20;
 

@@ -52,7 +52,9 @@ public final class ReportLocations {
   /** As they came, since a bit set is as long as its highest id. */
   private final NavigableMap<Long, Map<String, Holding>> epochs = new TreeMap<>();
 
-  /** By epoch and coordinator, for the newest two, which are asked about at every tick of a close. */
+  /**
+   * By epoch and coordinator, for the newest two, which are asked about at every tick of a close.
+   */
   private final NavigableMap<Long, Map<String, BitSet>> wholeAsRead = new TreeMap<>();
 
   /** By epoch, the version of this node's holding that the peers were last sent. */
@@ -70,7 +72,9 @@ public final class ReportLocations {
     this.store = store;
   }
 
-  /** Spreading an epoch over more aggregators leaves each one's last resort fewer of its switches. */
+  /**
+   * Spreading an epoch over more aggregators leaves each one's last resort fewer of its switches.
+   */
   public void setAggregators(int count) {
     largeBytes = soloBytes * USUAL_AGGREGATORS / Math.max(USUAL_AGGREGATORS, count);
   }

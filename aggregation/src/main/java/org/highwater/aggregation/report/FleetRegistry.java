@@ -182,12 +182,14 @@ final class FleetRegistry implements Fleet {
     long epoch = Epochs.at(clusterTimeMs());
     BitSet wanted = SwitchSets.read(asking.getStatsWanted());
     wanted.and(switchesAt(self));
-    recentStats.freshAmong(wanted, epoch).stream().forEach(id -> to.accept(recentStats.of(id).newest()));
+    recentStats.freshAmong(wanted, epoch).stream()
+        .forEach(id -> to.accept(recentStats.of(id).newest()));
     BitSet unknown = SwitchSets.read(asking.getStatsUnknown());
     homes.keySet().stream()
         .filter(name -> !name.equals(self))
         .forEach(name -> unknown.andNot(switchesAt(name)));
-    recentStats.recentAmong(unknown, epoch).stream().forEach(id -> to.accept(recentStats.of(id).newest()));
+    recentStats.recentAmong(unknown, epoch).stream()
+        .forEach(id -> to.accept(recentStats.of(id).newest()));
   }
 
   /**

@@ -280,7 +280,8 @@ public final class ClusterTime {
     heartbeat.setUnixMs(clock.unixMs());
     isTimeToAsk |= !hasPassed();
     // In a large cluster all peers keep asking, and each reading names thousands of switches.
-    int restMs = Math.min(TimeBudget.SWITCH_HEARTBEAT_MS, homeSwitches.size() / SWITCHES_A_MS_OF_REST);
+    int restMs =
+        Math.min(TimeBudget.SWITCH_HEARTBEAT_MS, homeSwitches.size() / SWITCHES_A_MS_OF_REST);
     if (isTimeToAsk || (wasAsked && (wasAskedForProof || now - toldClocksMs >= restMs))) {
       toldClocksMs = now;
       ClockReadings.Builder readings =

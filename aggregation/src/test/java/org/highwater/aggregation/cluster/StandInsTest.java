@@ -29,7 +29,10 @@ class StandInsTest {
   void start() {
     List<Member> members =
         ALL.stream()
-            .map(name -> new Member(name, name, name, name, name, name.endsWith("1"), true).inSite(name.substring(0, 1)))
+            .map(
+                name ->
+                    new Member(name, name, name, name, name, name.endsWith("1"), true)
+                        .inSite(name.substring(0, 1)))
             .toList();
     holders.setCatalog(new Catalog(Plan.NONE, SWITCHES, members, Set.of()));
     assertThat(viewWithout()).isEmpty();
@@ -41,7 +44,10 @@ class StandInsTest {
 
     assertThat(standIns).containsOnlyKeys("b1", "b3");
     for (int device : SWITCHES.stream().toArray()) {
-      List<String> sent = ALL.stream().filter(name -> standIns.getOrDefault(name, new BitSet()).get(device)).toList();
+      List<String> sent =
+          ALL.stream()
+              .filter(name -> standIns.getOrDefault(name, new BitSet()).get(device))
+              .toList();
       assertThat(sent)
           .hasSize(holders.of(device).contains("b2") ? 1 : 0)
           .allMatch(name -> holders.isFirstElsewhere(name, device));

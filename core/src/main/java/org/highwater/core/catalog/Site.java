@@ -1,9 +1,10 @@
 package org.highwater.core.catalog;
 
 import static java.util.stream.Collectors.groupingBy;
-import java.util.HashMap;
+
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -46,7 +47,8 @@ public record Site(
           connected.set(device.id(), device.connected());
           elsewhere.set(
               device.id(),
-              device.home() != null && !siteOfHome.computeIfAbsent(device.home(), catalog::siteOf).equals(name));
+              device.home() != null
+                  && !siteOfHome.computeIfAbsent(device.home(), catalog::siteOf).equals(name));
         }
       }
       List<String> members =

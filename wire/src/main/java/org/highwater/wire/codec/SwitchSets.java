@@ -1,7 +1,7 @@
 package org.highwater.wire.codec;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.highwater.core.answer.DeviceSet;
 
@@ -45,7 +45,8 @@ public final class SwitchSets {
     if (bytes.byteAt(0) == BITS) {
       return BitSet.valueOf(bytes.substring(1).asReadOnlyByteBuffer());
     }
-    // Most ranges of a large fleet are single ids, for which BitSet.set takes several times as long.
+    // Most ranges of a large fleet are single ids, for which BitSet.set takes several times as
+    // long.
     long[] words = new long[0];
     ByteSource ranges = new ByteSource(bytes.substring(1).toByteArray());
     for (int end = 0; ranges.remaining() > 0; ) {
