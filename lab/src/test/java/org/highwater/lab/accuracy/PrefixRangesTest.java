@@ -189,7 +189,7 @@ class PrefixRangesTest {
     assertThat(answers).noneMatch(answer -> answer.keys().isEmpty());
   }
 
-  /** Independent roundings of the addresses would make every one of these answers wrong. */
+  /** Independent roundings of the addresses would fail this. */
   @Test
   void theErrorOfAWidePrefixIsThatOfOneKey() {
     IntStream.range(0, 20).forEach(n -> spread("10." + n + ".0.0/16", 900 + 12 * n));
