@@ -1,6 +1,6 @@
 # The coordinators' time that touches no row
 
-**Outcome.** Costs of about 1.3 CPU-seconds an epoch are gone from recorded `kestrel`, tuning takes a fifth of the bytes, and young collections no longer fall on a close. **The target of 14 CPU-seconds is missed.** This follows [the cost of a merge](merge-cost.md).
+**Outcome.** Costs of about one CPU-second an epoch are gone from recorded `kestrel`, tuning takes a fifth of the bytes, and young collections no longer fall on a close. **The target of 14 CPU-seconds is missed.** This follows [the cost of a merge](merge-cost.md).
 
 ## The profile
 
@@ -67,9 +67,9 @@ In a storm an epoch can fill the eden by itself, and a collection then comes whe
 
 ## What stands in the way
 
-The rows alone take 12 of these 31 CPU-seconds, and 9 on a quiet machine. Spare copies take about 2.5, and 125,000 messages of switches about 4. So 14 needs fewer pairs, or a format for vector instructions, and no spare copies in calm.
+The rows alone take 12 of these 31 CPU-seconds, and 9 on a quiet machine. Spare copies take about 2.5, and the 78,000 recorded messages of switches, with their statuses and answers, about 5. So 14 needs fewer pairs, or a format for vector instructions, and no spare copies in calm.
 
-The `reports` thread is still one. By these profiles it spends about 0.6 ms an epoch on each of its own switches with 500 queries, and 0.8 ms with 2,000, spare copies included. Half of it therefore carries 3,000 to 4,000 switches. 100,000 need some 30 aggregators, as their workers do.
+The `reports` thread is still one. By these profiles it spends about 0.5 ms an epoch on each of its own switches with 500 queries, and 0.6 ms with 2,000, spare copies included. Half of it therefore carries about 4,000 switches, so 100,000 need 25 aggregators.
 Two of its costs do not fall with more aggregators (arithmetic). Each reads every switch's statistics, at about 5 µs: 0.5 s an epoch for 100,000. And each hears every other's progress 62 times an epoch, which for 30 aggregators and 2,000 queries is 36 MB. Both need adding up by site.
 
 Rounds of a plan's delivery are spaced by an aggregator's own switches, not the fleet's. That is 250 ms for 4,000, and was left alone. It would pass the patience of 1.5 s at 24,000.
