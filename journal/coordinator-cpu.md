@@ -1,6 +1,6 @@
 # The coordinators' time that touches no row
 
-**Outcome.** Costs of about one CPU-second an epoch are gone from recorded `kestrel`, tuning takes a fifth of the bytes, and young collections no longer fall on a close. **The target of 14 CPU-seconds is missed.** This follows [the cost of a merge](merge-cost.md).
+**Outcome.** Recorded `kestrel` takes 23.0 CPU-seconds an epoch where it took 24.7. Tuning takes a fifth of the bytes, and young collections no longer fall on a close. **The target of 14 CPU-seconds is missed.** This follows [the cost of a merge](merge-cost.md).
 
 ## The profile
 
@@ -55,6 +55,22 @@ Each coordinator allocates about 750 MB an epoch, so its eden of 1.6 GB was coll
 Java cannot ask for a young collection alone, so `YoungGeneration` allocates the rest of the eden. That costs 114 ms an epoch.
 `System.gc` would do it too, but its marking took about 300 ms each time, which would be 900 an epoch, and it adds a pause of its own. [ZGC](merge-cost.md#pauses) had lost before.
 In a storm an epoch can fill the eden by itself, and a collection then comes when it must.
+
+## All together
+
+`lab bench --profile kestrel --coordinators 5 --recorded --smooth --seed 730749 --oracle-seconds 0 --warm-up 5 --epochs 9`, on a quiet 32-core AMD EPYC VM. One build with these changes and one without ran in turn, three times each.
+All 496 queries were `ok` with every switch, and equalled the recording's answers.
+
+| | without | with |
+| --- | --- | --- |
+| CPU-seconds an epoch | 25.2, 24.7, 23.7 | 24.1, 23.0, 22.3 |
+| the median wait, ms | 244, 246, 233 | 245, 232, 234 |
+| the 99th percentile of nine epochs' answers | 293, 276, 284 | 289, 276, 267 |
+| the longest | 468, 280, 293 | 453, 280, 274 |
+| young collections near a close, of about 20 ms here | 29 of 81 | 0 of 72 |
+
+The waits differ by less than the runs do, so no gain is claimed for them. The time was still falling in each run's last epochs, to 20.3 at best, as the compilers finished.
+In three of the 54 epochs a few answers were read 200 ms after the rest, with and without the changes. That is TCP's shortest timeout, so we suspect a client's connection. It was not traced.
 
 ## Wrong guesses, and what was left alone
 
