@@ -33,7 +33,7 @@ A plain frame needs about 80 instructions, one cache line of the frame and a qua
 | a frame that does not fit a veth's queue | Only the peer counts it, so the capture asks the peer, in any namespace. One merged frame of 400 segments overflows that queue |
 | the program is detached, the card gets more queues, or it goes | a gap, and the program is attached again |
 
-Some drivers are known to add queues while they have a program. The capture then attaches again with more rings. That, and a detached program, were reasoned about and not run.
+Some drivers are known to add queues while they have a program. The capture then attaches again with more rings. [A later test](runs/testing-xdp.md) added queues to a veth, and detached the program.
 
 ## Measurements
 
