@@ -53,7 +53,8 @@ A run with no copies at all used 28.7 CPU-seconds an epoch, against 35.2 with th
 
 **A guess for a new query.** With real switches, a query is replaced every second. One scan without a guess costs its whole group a second round of sketches, so every epoch took two more trips, which no recorded run shows.
 The initiator now guesses from the threshold, the envelope and its own rows. In a first epoch with the whole mix new, 315 of 462 such guesses suited, 129 had too low a cutoff, and 18 too few buckets.
-We then doubled the guessed cutoff, which is the middle of what suits. The gain in time was not measured.
+We then doubled the guessed cutoff, which is the middle of what suits. In one process, on a recorded epoch, each of the 462 was then guessed as if it alone were new, and every cutoff and shape suited.
+That had the whole epoch's rows, and envelopes from the recorded traffic, where the run's came from an idle cluster. The gain in time was not measured.
 A first form guessed in every epoch, however small. An epoch of two switches then had a message of 133 kB, so now the initiator must have a million words of rows.
 
 **A lost site, and its return.** `--fault lose-site`, on host A before the padding and the earlier sort, and on the slower host B with the padding, and the three timings of the sort in turn. Both had the rules for a backlog that are given below.
