@@ -36,6 +36,26 @@ Both rivals captured through libpcap; FastNetMon's own capture may be faster, bu
 
 So the listeners are still the worst gap.
 
+## Beside nfdump
+
+The same benchmark with `--load 0.02` and `--rival NFDUMP`, which only stores the records. Each figure is the range of the last three epochs of one run, in nanoseconds a record. The runs followed each other on three cores, shared with the sender and a simulation, at a load of about 50.
+
+| input, 240,000 records a second over loopback | Highwater | nfdump 1.7.1 | of ours, the collector alone, replayed from memory |
+| --- | ---: | ---: | ---: |
+| sFlow | 1,050 to 1,240 | 880 to 940 | 445 to 466 |
+| IPFIX | 1,070 to 1,160 | 330 to 360 | 607 to 644 |
+
+An earlier pair with IPFIX, on busier cores, gave 200 to 580 for nfdump, and Highwater lost half of the datagrams.
+
+**The aim of twice nfdump's speed is missed, and nothing was changed.** It allows 450 ns for a sample and 170 for a flow, with the socket and the counting. The collector alone takes that much, and over three times as much.
+
+- **The profile is flat.** Of a flow's time in the collector, 30% goes to the checks of `FlowIntake`, 25% to its stamps' resolution and its description, 9% to its sampling rate, 9% to reading its fields and 9% to the buffer. Of a sample's, 16% is the frame's parsing, 18% the buffer and 15% its direction.
+- **Primitive maps and remembered look-ups** for ports, samplers and templates gave 11% for flows and 13% for samples. Replaying 1.9 million records gave the same records, counters and losses as before. That is within the spread of these runs, and was not kept.
+- **The compiler is not the cause.** Keeping five large methods from being inlined gave 4% more.
+
+What stands in the way is that each record passes some forty checks alone, as a batch of one. Most of them depend only on the template or the datagram. Deciding those once for a set, and checking the set's least and greatest times and counts, is what to try next.
+For sFlow the socket and the counting take as long again as the collector, so `recvmmsg` would be needed too.
+
 ## A full link
 
 **Live capture has been seen to carry 360,000 packets a second, which is 3% of a full link.** The sender was the limit. By its cost, one core would carry 2 to 3 million with one query, without the kernel's work of filling the ring.

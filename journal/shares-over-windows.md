@@ -1,6 +1,6 @@
 # Shares of samples over a window
 
-**Outcome.** On `sampled`, 309 of the mix's 420 sums are admitted together over 5 minutes. Before, 115 were, each assessed alone.
+**Outcome.** On `sampled`, 309 of the mix's 420 sums are admitted together over 5 minutes, and 305 are `ok` once their windows are full. The other four break the fifth promise. Before, 115 were, each assessed alone.
 
 ## The problem
 
@@ -48,6 +48,10 @@ That estimate errs high on purpose: of 480 customers' shares on two seeds, 182 h
 | 4 | 121 to 132 | 0 to 2 |
 
 No margin removes them all, since a filter with a few rows in the statistics can be overestimated tenfold ([Q-9](bugs/Q-9-fallen-traffic-is-degraded.md)). With the margin, the new seed 6177 admits 309, and refuses the others for accuracy.
+Of those, every one that was promised its first epoch is `ok` throughout, and 305 with their full windows. Four are `degraded` for too few samples, at 1.01 to 1.15 times their epsilon, which is more than the table foretold.
+The part of epsilon for counting is still chosen at three quarters of the estimate, and lowering that is untried.
+
+Exact counts of 1,000 routers for 5 minutes would take about an hour of three cores, and were not made. With `seed=6178,switches=50`, all 86 full windows and their 590 keys were right, and one was `degraded`.
 `SampledWindowsTest` holds 20 routers' full windows to exact counts.
 
 The rest of the gap to the 371 that an ideal estimator could serve is the bound's own, with the planning for three quarters of the traffic and for lost samples.

@@ -14,7 +14,9 @@ final class Rival implements Closeable {
 
   enum Program {
     PMACCT,
-    FASTNETMON
+    FASTNETMON,
+    /** Its collectors, nfcapd and sfcapd, only store the records. */
+    NFDUMP
   }
 
   private static final String PMACCT_SETTINGS =
@@ -37,9 +39,24 @@ final class Rival implements Closeable {
    */
   Rival(Program program, String scheme, String where, Path directory) throws IOException {
     process =
-        program == Program.PMACCT
-            ? startPmacct(scheme, where, directory)
-            : FastNetMon.start(directory, Integer.MAX_VALUE, 5, scheme, where);
+        switch (program) {
+          case PMACCT -> startPmacct(scheme, where, directory);
+          case FASTNETMON -> FastNetMon.start(directory, Integer.MAX_VALUE, 5, scheme, where);
+          case NFDUMP -> startNfdump(scheme, where, directory);
+        };
+  }
+
+  private static Process startNfdump(String scheme, String port, Path directory)
+      throws IOException {
+    if (scheme.equals("capture")) {
+      throw new IllegalArgumentException("nfdump is timed on sFlow or IPFIX");
+    }
+    String daemon = scheme.equals("sflow") ? "sfcapd" : "nfcapd";
+    return new ProcessBuilder(
+            daemon, "-b", "127.0.0.1", "-p", port, "-B", "33554432", "-w", directory.toString())
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("nfdump.log").toFile())
+        .start();
   }
 
   private static Process startPmacct(String scheme, String where, Path directory)
