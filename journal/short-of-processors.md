@@ -24,3 +24,28 @@ We did not give the test the quick compiler alone, as other small labs have. Tha
 
 `EarlyNoticesIT` sends all 16 routers' sFlow from one thread. If that stands still across a close, its samples may belong to either epoch, and go into both bounds.
 Admission allows for the worst recent loss, so it refused the test's query, and blamed the sampling rate alone. The refusal is right, and now says that samples were lost or held up. The trial asks again after such a refusal, and after no other.
+
+Stopping that thread for 1.1 s across closes reproduced such refusals, with a predicted epsilon of 0.73. The trial was admitted at its fifth request. The build's own failure left no logs, so for it the cause is inferred.
+
+## Every run
+
+All but the first in this table had theft. The code changed between them, up to `a197aa46`. "Stolen" is the host's own part, in the worst 5 s.
+
+| test | passed | failed |
+| --- | --- | --- |
+| `ScenariosIT`, before | | once, with up to 68% stolen |
+| `ScenariosIT`, with the thresholds | three times. Two of those used 359 and 326 s, of which the optimising compiler took 43 and 40 | twice, with 57% or more stolen for 50 s and for a minute |
+| `FuzzIT`, before S-1701's fix | | once, with next to nothing stolen |
+| `FuzzIT`, after it | the last three times | the first two, with 59% or more stolen for 20 and 25 s |
+| `EarlyNoticesIT` with faults | three times of three | |
+| `SitesIT`'s lost site | once, after the fix | once, by [Q-1701](bugs/Q-1701-offer-at-the-edge-of-the-links.md) |
+| `ChaosIT`'s two timed cases, `RouterExportsIT`, `AdmissionIT`, and `EarlyNoticesIT` without faults | once each | |
+
+**`ScenariosIT` did not pass three times in a row.** The first of its passes had no exceptions for the merge's packages.
+
+## What stands in the way
+
+At times the host leaves the whole machine two to four of its 32 cores, for 10 to 80 s. We saw that about eight times in 70 minutes, and all four failures after the fixes fell into such a spell. With theft on top, a test's processes then have less than one core.
+We guessed that our own load, or the first touch of memory, set a spell off. But the machine ran 26 cores for minutes with almost nothing stolen, and touching 1.5 GB stole nothing. Two pairs of spells did begin at the same point of a test, which is unexplained.
+
+A coordinator without work still takes about 0.7 s in every 5, much of it in timers. The thresholds' effect on a full fleet's wait was not measured. [R-10](bugs/R-10-cold-switches-starve-coordinators.md) stays open.

@@ -528,3 +528,8 @@ A reader who wrote none of them judged each from its commit. None needed restori
 | `RejoinPolicyTest`, `414aa015` | **As strict.** A stray disk beside two starting voters is admitted into their history, at their last entry, and takes over nothing. The wait is kept where only one of them has a log. Joining without an order has since been withdrawn, and `RollCallTest.aDiskOfAnotherClusterCountsForNothing` took its place |
 | `AdmissionPolicyTest`, `b97d160a` | **As strict.** That commit reserves processor time at the envelope, which is twice the traffic. Both ends of the range doubled, so it is still 4% each way, and the old cost fails it |
 | `LiveSourcesIT`, `066c2ddd` | **As strict.** It only changed the stub's type. The stub came in `a411f07b`, in place of `trust_silence`, and a real tcpdump had its own case. The stub is gone, and the test opens a real pipe |
+
+## Two set-ups that assumed a quick machine
+
+`FuzzIT`'s traces have 480 more calm epochs, from a generator of their own, so the earlier ones are the same. `FloodTrial`, which `EarlyNoticesIT` runs, submits its query again for up to 120 s if the refusal names samples that were lost or held up.
+No assertion, limit or seed changed. The trial no longer shows that its query is admitted at the first request. [The reasons](../short-of-processors.md) are recorded apart.
