@@ -64,3 +64,7 @@ Churn also costs what no recorded run had shown: five queries are new in each ep
 - **After the kills, the coordinators [paced healthy links](false-pacing.md) to a tenth of their rate,** and three answers had almost no switch. The election also took 2.5 s.
 - A switch that is cut off has no tuning and does more work. The lost site's machines fell up to 29 s behind, which is why its switches were missing after the return.
 - A submission took 1.4 s at the median and 9.5 s at the p99, over the whole run with its faults.
+
+## The second run
+
+The question: with [pacing](false-pacing.md) corrected, copies out of a merge's way, early counts and less work in each epoch, what is left of those waits, and does the storm's collapse recur? Only the same machines' roughness can show it, so the cluster and the faults are the same, with a new seed.
