@@ -24,6 +24,8 @@ The sections below list every decision.
 
 ## Counting on a switch
 
+- [Digests from XDP](digests-from-xdp.md)
+- [Ranges of prefixes](ranges-of-prefixes.md)
 - [The gate and its queue](the-gate.md)
 - [Confining a flood to the queries that it matches](confining-a-flood.md)
 - [Why fewer answers were `ok` in a storm](ok-in-a-storm.md)
@@ -47,6 +49,7 @@ The sections below list every decision.
 
 ## Admission
 
+- [Shares of samples over a window](shares-over-windows.md)
 - [Pricing the epoch's start as it really is](pricing-the-start.md)
 - [Submissions that do not wait, and coordinators that stand by](submissions-do-not-wait.md)
 - [Why churn wore 497 queries down to 477](churn-and-storms.md)
@@ -64,6 +67,11 @@ The sections below list every decision.
 
 ## Merging and publishing
 
+- [Where the time goes](where-the-time-goes.md)
+- [The wait in three rough sites](the-wait-in-three-rough-sites.md)
+- [Many sites](many-sites.md)
+- [A busy coordinator is no narrow link](false-pacing.md)
+- [The coordinators' time that touches no row](coordinator-cpu.md)
 - [The short merge](short-merge.md)
 - [Sites in the product](sites.md)
 - [Warm links between sites](warm-links.md)
@@ -109,6 +117,7 @@ The sections below list every decision.
 
 ## Real input, and attackers
 
+- [A standby collector](standby-collectors.md)
 - [What each input costs](input-speed.md)
 - [Revisions wait up to 90 s for flow exports](late-exports.md)
 - [How many routers one process carries](many-routers.md)
@@ -126,6 +135,7 @@ The sections below list every decision.
 
 ## For operators
 
+- [Rules, destinations and lists in files](kept-in-files.md)
 - [Series](history.md)
 - [A threshold for each customer, and top N](thresholds-by-label.md)
 - [AS numbers, the output interface and negation](routing-fields-and-negation.md)
@@ -153,6 +163,7 @@ The sections below list every decision.
 
 ## The lab and the code
 
+- [Small clusters on a host that withholds time](short-of-processors.md)
 - [Generated traffic, an exact oracle and a fair rival](benchmark-method.md)
 - [Recorded loads: the whole fleet on one machine](recorded-loads.md)
 - [Sites in the lab](sites-in-the-lab.md)

@@ -75,6 +75,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Trials as a user
 
+- [Looking at a sampled network, as a new user](looking-at-a-sampled-network.md)
+- [Testing XDP, and the gate behind a real capture](testing-xdp.md)
 - [Testing the fix for a dead voter's clock](testing-the-fix-for-a-dead-voters-clock.md), which has two gaps and a small regression
 - [Testing the log, the state and the path of reports](testing-the-core.md), where four things broke
 - [Testing the clients and connectors](testing-clients-and-connectors.md)
