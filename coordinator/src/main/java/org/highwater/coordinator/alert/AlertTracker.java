@@ -197,10 +197,13 @@ final class AlertTracker {
     }
     Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
     Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
-    // A range's key may have a longer run than its own, which only the answers show.
+    long since = answer.epoch() - rule.getForEpochs() + 1;
+    // A range's key may have a longer run than its own, which the answers show while they are kept.
+    boolean goesByAnswers =
+        query.isRange() && !lasting.isEmpty() && evidence.latestFinal(since) != null;
     tracks
         .values()
-        .removeIf(isWaiting.and(track -> query.isRange() || !lasting.contains(track.getKey())));
+        .removeIf(isWaiting.and(track -> goesByAnswers || !lasting.contains(track.getKey())));
     lasting.removeIf(key -> tracks.containsKey(new Condition(Kind.KEY, key)));
     List<AlertTrack> yielding =
         tracks.values().stream()
@@ -208,7 +211,6 @@ final class AlertTracker {
             .sorted(Comparator.comparingLong(AlertTrack::getSinceEpoch))
             .collect(Collectors.toCollection(ArrayList::new));
     long places = Math.max(0, room() + yielding.size());
-    long since = answer.epoch() - rule.getForEpochs() + 1;
     for (long epoch = since; epoch < answer.epoch() && places > 0 && !lasting.isEmpty(); epoch++) {
       Set<String> earlier = alarmingKeys(evidence.latestFinal(epoch));
       lasting.removeIf(

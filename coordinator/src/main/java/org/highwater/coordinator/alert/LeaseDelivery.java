@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Query;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -86,8 +87,8 @@ final class LeaseDelivery extends DeliveryQueue {
   /**
    * A flood on one host also fires the rules for the prefixes around it, and {@code mitigate} holds
    * their routes back only once it has the host's alert. So a rule waits an epoch longer than its
-   * owner's quickest rule for each longer prefix. A range of prefixes lists such a flood's first,
-   * partial epoch under a wider key, so its rule waits at least for the second.
+   * owner's quickest rule for each longer prefix. A range of prefixes lists such a flood under a
+   * wider key until it fills a window, so its rule waits at least an epoch longer than that.
    */
   private List<AlertRule> withHostsFirst(List<AlertRule> rules) {
     Map<String, NavigableMap<Integer, List<AlertRule>>> byOwnerAndLength = new HashMap<>();
@@ -107,8 +108,9 @@ final class LeaseDelivery extends DeliveryQueue {
       for (List<AlertRule> alike : byLength.reversed().values()) {
         int quickest = Integer.MAX_VALUE - 1;
         for (AlertRule rule : alike) {
-          boolean isRange = destinationOf(rule).orElseThrow().isRange();
-          int epochs = Math.max(Math.max(leastEpochs, isRange ? 2 : 0), rule.getForEpochs());
+          Query query = state.queries().find(rule.getQuery()).orElseThrow().newest().query();
+          int pastWindow = query.isRange() ? query.windowEpochs() + 1 : 0;
+          int epochs = Math.max(Math.max(leastEpochs, pastWindow), rule.getForEpochs());
           delayed.put(rule.getNumber(), rule.toBuilder().setForEpochs(epochs).build());
           quickest = Math.min(quickest, epochs);
         }

@@ -197,30 +197,30 @@ class AlertTrackerTest {
         };
     AlertTracker tracker =
         new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), earlier);
-    DeviceSet none = DeviceSet.EMPTY;
     for (String prefix : listed.split(" ", -1)) {
-      List<ListedKey> keys = List.of(new ListedKey(List.of(prefix), 2, 1, 3));
-      answers.add(
-          new Answer(
-              1,
-              answers.size(),
-              0,
-              Status.OK,
-              null,
-              0,
-              false,
-              none,
-              none,
-              null,
-              1,
-              0.1,
-              1e-6,
-              keys));
-      tracker.accept(answers.getLast(), none);
+      answers.add(listing(prefix, answers.size()));
+      tracker.accept(answers.getLast(), DeviceSet.EMPTY);
     }
 
     assertThat(tracker.firing().stream().map(alert -> alert.track().getKey()).collect(joining(" ")))
         .isEqualTo(fired);
+  }
+
+  @Test
+  void aKeyOfARangeFiresThoughTheStartOfItsRunIsNoLongerKept() {
+    Query range = QueryText.parse("SELECT dst_ip/16..32 HAVING bytes > 1 WITHIN 10%");
+    AlertTracker tracker =
+        new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS);
+    tracker.accept(listing("10.0.0.0/19", 0), DeviceSet.EMPTY);
+    tracker.accept(listing("10.0.0.0/19", 1), DeviceSet.EMPTY);
+
+    assertThat(tracker.firing()).hasSize(1);
+  }
+
+  private static Answer listing(String prefix, long epoch) {
+    DeviceSet none = DeviceSet.EMPTY;
+    List<ListedKey> keys = List.of(new ListedKey(List.of(prefix), 2, 1, 3));
+    return new Answer(1, epoch, 0, Status.OK, null, 0, false, none, none, null, 1, 0.1, 1e-6, keys);
   }
 
   @Test
