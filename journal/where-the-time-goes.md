@@ -68,3 +68,53 @@ Churn also costs what no recorded run had shown: five queries are new in each ep
 ## The second run
 
 The question: with [pacing](false-pacing.md) corrected, copies out of a merge's way, early counts and less work in each epoch, what is left of those waits, and does the storm's collapse recur? Only the same machines' roughness can show it, so the cluster and the faults are the same, with a new seed.
+
+It ran at `44286660`, with seed 482907. It took 98 core-hours, of which 52 went on two false starts: a stale build, and then a stray command that deleted one machine's jars. No answer was wrong or missing, and 497 queries were admitted in 5.6 s.
+**These were other machines, and their hosts withheld about half as much,** so the gain is not the code's alone. The slowest coordinator lost 25 to 39% of its time, and had a partner in its site.
+
+**The calm wait was 866 ms, which is 1.8 times the limit.** Its range over 22 epochs was 633 to 1,327, and every answer was `ok` and had every switch. The coordinators used 34 CPU-seconds an epoch. The target of 700 ms is missed.
+
+| calm phase | half | 90% | last | computing | kernel and network | disk | withheld | waiting |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| sealed, at the switch | 13 | 36 | 139 | 55% | 10% | 0% | 11% | 24% |
+| seal read | 39 | 91 | 328 | 41% | 22% | 0% | 10% | 27% |
+| declared | 232 | 336 | 345 | 20% | 16% | 0% | 9% | 55% |
+| sketched | 252 | 364 | 413 | 23% | 16% | 0% | 10% | 51% |
+| candidates named | 412 | 438 | 569 | 26% | 17% | 0% | 6% | 51% |
+| counted | 452 | 548 | 629 | 21% | 15% | 0% | 10% | 54% |
+| totalled | 619 | 703 | 718 | 20% | 14% | 0% | 5% | 61% |
+| committed | 801 | 845 | 865 | 22% | 15% | 0% | 5% | 58% |
+
+| storm phase, in nine epochs after its first two | half | 90% | last | computing | kernel and network | disk | withheld | waiting |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| sealed, at the switch | 16 | 36 | 208 | 62% | 9% | 0% | 11% | 18% |
+| seal read | 49 | 118 | 1,314 | 42% | 23% | 0% | 12% | 24% |
+| declared | 816 | 1,259 | 1,260 | 17% | 17% | 0% | 13% | 53% |
+| sketched | 847 | 1,315 | 1,368 | 25% | 19% | 0% | 14% | 42% |
+| candidates named | 1,460 | 1,471 | 1,524 | 27% | 19% | 0% | 17% | 37% |
+| counted | 1,581 | 1,730 | 1,837 | 29% | 15% | 0% | 13% | 42% |
+| totalled | 1,766 | 1,855 | 1,869 | 25% | 19% | 0% | 19% | 38% |
+| committed | 1,950 | 2,001 | 2,003 | 22% | 17% | 0% | 20% | 40% |
+
+| the rest | wait: median; worst | switches in revision 0 |
+| --- | --- | --- |
+| the three epochs after the mix was admitted | 1,308; **3,220** | all |
+| a site cut off for 28 s | 1,844; 1,938 | exactly the other sites' 2,600 |
+| the four after its return | 2,372; 2,682 | 3,663, rising to 3,999 |
+| 11 of a storm | 2,173; 2,567 | 3,992 to all; five had all |
+| the leader and another killed in it, and the six after | **3,302; 4,787** | 3,303 at the kill, then 3,881 to 3,999 |
+
+The collapse did not recur, and no link was paced until after the last measured epoch. The election took 580 ms. But **six of the seven epochs after the kills were late,** and a few seals of that time were first read up to 76 s after their close, which we did not trace.
+A submission took 737 ms at the median, and 8.2 s at the p99, over the whole run with its faults.
+
+## What stands in the way
+
+In calm, the coordinators wait for over half of the time, so less work would gain little. In the order of their size:
+
+1. **Stalls of about 200, 400 or 600 ms between two steps,** with nothing computing. Five of seven epochs that we read step by step had one. In one, the last counts left at 520 ms and their totals at 1,139.
+   Those are the times of TCP's retransmission timeouts, and [other runs](many-sites.md) found drops at the tunnels, but we recorded no TCP counters here. The epochs without a stall took 630 to 700 ms. The next step is to count timeouts by link, and to try a lower `tcp_rto_min_us`.
+2. **The last seals:** 90% are read by 91 ms, and the last at 328. The slowest is made at 139, so about 190 ms pass at a busy switch's uplink or on its way.
+3. **A second round of sketches** still followed the assembler's reply in five of those seven epochs, so some guess for a new query does not suit. That is two trips.
+
+In a storm, the tail of the seals is nearly the whole wait: the last is made at 208 ms and read at 1,314. That is the 1,060 ms that a switch plans to take over its closing reports at 2 Mbps. To be sooner, the busiest switches must send less after the close, which costs accuracy or earlier reports.
+With two of five killed, every epoch waited for its cutoff at 1,750 ms, and three machines then needed 0.8 to 1.7 s for the merge. The cutoff leaves them 1.25 s.
