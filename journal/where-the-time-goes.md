@@ -69,7 +69,7 @@ Churn also costs what no recorded run had shown: five queries are new in each ep
 
 The question: with [pacing](false-pacing.md) corrected, copies out of a merge's way, early counts and less work in each epoch, what is left of those waits, and does the storm's collapse recur? Only the same machines' roughness can show it, so the cluster and the faults are the same, with a new seed.
 
-It ran at `44286660`, with seed 482907. It took 98 core-hours, of which 52 went on two false starts: a stale build, and then a stray command that deleted one machine's jars. No answer was wrong or missing, and 497 queries were admitted in 5.6 s.
+It ran at `44286660`, with seed 482907. It took 103 core-hours, of which 49 went on two false starts: a stale build, and then a stray command that deleted one machine's jars. No answer was wrong or missing, and 497 queries were admitted in 5.6 s.
 **These were other machines, and their hosts withheld about half as much,** so the gain is not the code's alone. The slowest coordinator lost 25 to 39% of its time, and had a partner in its site.
 
 **The calm wait was 866 ms, which is 1.8 times the limit.** Its range over 22 epochs was 633 to 1,327, and every answer was `ok` and had every switch. The coordinators used 34 CPU-seconds an epoch. The target of 700 ms is missed.
@@ -101,10 +101,10 @@ It ran at `44286660`, with seed 482907. It took 98 core-hours, of which 52 went 
 | the three epochs after the mix was admitted | 1,308; **3,220** | all |
 | a site cut off for 28 s | 1,844; 1,938 | exactly the other sites' 2,600 |
 | the four after its return | 2,372; 2,682 | 3,663, rising to 3,999 |
-| 11 of a storm | 2,173; 2,567 | 3,992 to all; five had all |
+| 11 of a storm | 2,173; 2,567 | 3,992 to all; six had all |
 | the leader and another killed in it, and the six after | **3,302; 4,787** | 3,303 at the kill, then 3,881 to 3,999 |
 
-The collapse did not recur, and no link was paced until after the last measured epoch. The election took 580 ms. But **six of the seven epochs after the kills were late,** and a few seals of that time were first read up to 76 s after their close, which we did not trace.
+The collapse did not recur, and no link was paced until the last two epochs, when one was at 46 MB a second. The election took 580 ms. But **six of the seven epochs after the kills were late,** and a few seals of that time were first read up to 76 s after their close, which we did not trace.
 A submission took 737 ms at the median, and 8.2 s at the p99, over the whole run with its faults.
 
 ## What stands in the way
@@ -112,7 +112,7 @@ A submission took 737 ms at the median, and 8.2 s at the p99, over the whole run
 In calm, the coordinators wait for over half of the time, so less work would gain little. In the order of their size:
 
 1. **Stalls of about 200, 400 or 600 ms between two steps,** with nothing computing. Five of seven epochs that we read step by step had one. In one, the last counts left at 520 ms and their totals at 1,139.
-   Those are the times of TCP's retransmission timeouts, and [other runs](many-sites.md) found drops at the tunnels, but we recorded no TCP counters here. The epochs without a stall took 630 to 700 ms. The next step is to count timeouts by link, and to try a lower `tcp_rto_min_us`.
+   Those are the times of TCP's retransmission timeouts, and [other runs](many-sites.md) found drops at the tunnels, but we recorded no TCP counters here. The four quickest epochs took 630 to 700 ms. The next step is to count timeouts by link, and to try a lower `tcp_rto_min_us`.
 2. **The last seals:** 90% are read by 91 ms, and the last at 328. The slowest is made at 139, so about 190 ms pass at a busy switch's uplink or on its way.
 3. **A second round of sketches** still followed the assembler's reply in five of those seven epochs, so some guess for a new query does not suit. That is two trips.
 
