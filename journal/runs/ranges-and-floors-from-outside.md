@@ -13,7 +13,7 @@ The traces had nested heavy prefixes, values from 0.79 to 2.21 thresholds at man
 | 60 forbidden or malformed queries and edits | each got a 400 that names the field |
 | 12 queries submitted again as the text of their 201 | the same queries |
 | a flood on one host, with a rule on a range | one incident, on the host; without a window, one route, for the host |
-| the same with `OVER 1m` | **routes for a /16, a /17 and a /19** ([A-1301](../bugs/A-1301-range-with-a-window-drops-a-prefix.md)); the fix has a unit test, and was not run live |
+| the same with `OVER 1m` | **routes for a /16, a /17 and a /19** ([A-1301](../bugs/A-1301-range-with-a-window-drops-a-prefix.md)). After the fix, the same flood gave one route, for the host, a minute after the first wider key |
 
 Reading found [A-1302](../bugs/A-1302-range-never-fires-past-retention.md), and no gap between the proof in docs/accuracy.md and the code.
 
