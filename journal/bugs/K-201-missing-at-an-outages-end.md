@@ -26,6 +26,8 @@ Seed 104 ran again at `f88178e9`, with [the spool](../spool.md) and five voters,
 But the run **failed** on time: `DEADLINE` 10 of 429 (up to 4,805 ms), `OVERDUE` 9 of 27, `CONTRIBUTORS` 6 of 88, `HEARTBEAT` 5 of 120 and `READABLE` once. One answer of the last resort was `degraded` inside its envelope.
 Its four cores were shared with simulations, on a machine that was short of processors, so it says little about time. The bug stays open until that run passes on idle cores.
 
+It ran [once more](../runs/promises-on-the-new-report-path.md) at `44286660`, again on four cores that were not idle. No switch was lost in 101 epochs, and the run **failed** on time again.
+
 ## Test
 
 No test shows it, so none is marked: no run of the present code is known to fail in this way. `OutagesTest.noEpochIsLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.
