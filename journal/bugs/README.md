@@ -608,6 +608,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-971](O-971-restore-without-revocations.md). A restore without `--dir` revived revoked certificates
 - [R-941](R-941-reports-thread-ends-silently.md). An exception ended the `reports` thread, and the process lived on
 - [R-942](R-942-restart-forgets-a-second-process.md). Restarted coordinators forgot that two processes had run as one switch
+- [R-961](R-961-outdated-report-beats-the-standbys.md). A collector's outdated report is preferred to the other's good one
 - [S-932](S-932-paused-switch-gives-up-on-a-list.md). A switch that woke to a large prefix list lost the epochs of its pause
 - [S-933](S-933-unused-lists-come-first.md). A restarted switch fetched unused prefix lists before the one that it needed
 - [G-231](G-231-stale-rate-before-first-options.md). A stale `sampling_rate` was believed before the router's first options

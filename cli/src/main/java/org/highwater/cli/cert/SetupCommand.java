@@ -131,12 +131,14 @@ public final class SetupCommand implements Callable<Integer> {
           Addresses.hostAndPort(machine.matches(".*:[0-9]+") ? machine : machine + ":" + API_PORT);
       Voter voter =
           new Voter("hw" + (voters.size() + 1), address.getHostString(), address.getPort());
-      if (voter.port() + PORTS > 1 << Short.SIZE
+      if (voter.port() == 0
+          || voter.port() + PORTS > 1 << Short.SIZE
           || voters.stream()
               .filter(other -> other.host().equalsIgnoreCase(voter.host()))
               .anyMatch(other -> Math.abs(other.port() - voter.port()) < PORTS)) {
         throw new CommandException(
-            ExitCode.USAGE, machine + " needs four ports in a row that no other coordinator has");
+            ExitCode.USAGE,
+            machine + " needs four ports in a row, from 1 to 65535, that no other coordinator has");
       }
       voters.add(voter);
     }

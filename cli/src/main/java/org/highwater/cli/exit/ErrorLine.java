@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import org.highwater.coordinator.sheet.BadFileException;
@@ -73,6 +74,9 @@ public final class ErrorLine
     }
     if (failure instanceof NotDirectoryException notDirectory) {
       return notDirectory.getFile() + ": not a directory";
+    }
+    if (failure instanceof FileAlreadyExistsException taken && taken.getReason() == null) {
+      return taken.getFile() + ": a file of that name exists already";
     }
     return failure.getMessage() == null ? failure.toString() : failure.getMessage();
   }

@@ -23,9 +23,11 @@ import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every switch has a standby collector. With sites, the two often have different homes. */
 @Tag("slow")
@@ -118,6 +120,47 @@ class StandbyCollectorsTest {
     assertThat(firstAnswers())
         .allMatch(first -> first.contributors().size() == 1)
         .allMatch(first -> first.committedMs() < Epochs.closeMs(first.answer().epoch()) + 1_300);
+  }
+
+  @Test
+  void aStandbyServesQueriesOfWhichTheFirstCollectorHasNotHeard() {
+    assertThat(lastAnswersAfterNewQueriesInACut(LAST + 2))
+        .allMatch(last -> last.contributors().equals(cluster.enrolled()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "R-961: the first whole report counts, even if it is by an old plan",
+      withExceptions = AssertionError.class)
+  void alsoInTheEpochInWhichTheFirstReturns() {
+    assertThat(lastAnswersAfterNewQueriesInACut(FIRST + 4))
+        .allMatch(last -> last.contributors().equals(cluster.enrolled()));
+  }
+
+  /** Those of FIRST + 4, whose close finds the standby paused, so that its report is the later. */
+  private List<Revision> lastAnswersAfterNewQueriesInACut(long returnEpoch) {
+    form(Scenario.STANDARD, 1, _ -> false);
+    startStandbys(_ -> false);
+    Operator operator = new Operator(cluster, random.split());
+    operator.workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.startMs(FIRST + 1));
+    cutFirstCollector(1);
+    operator.workUntil(Timeline.START_MS);
+    timeline.at(Epochs.startMs(returnEpoch) + 2_500, () -> cutFirstCollector(-1));
+    timeline.at(Epochs.closeMs(FIRST + 4) - 50, () -> standbys.getFirst().pause(1_200));
+
+    timeline.runUntil(Epochs.closeMs(LAST));
+
+    return LongStream.rangeClosed(1, 6)
+        .mapToObj(query -> cluster.seen.revisions(query, FIRST + 4).getLast())
+        .toList();
+  }
+
+  private void cutFirstCollector(int cuts) {
+    for (Host coordinator : cluster.coordinatorHosts()) {
+      cluster.network.way(cluster.switches.getFirst(), coordinator).cuts += cuts;
+      cluster.network.way(coordinator, cluster.switches.getFirst()).cuts += cuts;
+    }
   }
 
   private void form(Scenario scenario, long seed, LongPredicate isIncomplete) {

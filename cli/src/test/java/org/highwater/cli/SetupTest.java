@@ -1,0 +1,46 @@
+package org.highwater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine.ExitCode;
+
+/** What {@code setup} says of arguments from which no cluster could start. */
+class SetupTest {
+  @TempDir Path root;
+
+  private final StringWriter errors = new StringWriter();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hw1:0", "hw1:65533"})
+  void aPortThatNobodyCouldReachIsRefusedBeforeAnythingIsWritten(String machine) {
+    assertThat(setUp(root.resolve("pki"), machine)).isEqualTo(ExitCode.USAGE);
+
+    assertThat(errors.toString()).contains(machine + " needs four ports in a row, from 1 to 65535");
+    assertThat(root).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileInTheDirectorysPlaceIsNamedAsTheCause() throws IOException {
+    Path file = Files.writeString(root.resolve("pki"), "kept");
+
+    assertThat(setUp(file, "hw1")).isNotZero();
+
+    assertThat(errors.toString()).contains(file + ": a file of that name exists already");
+    assertThat(file).hasContent("kept");
+  }
+
+  private int setUp(Path directory, String machine) {
+    return Highwater.commandLine()
+        .setErr(new PrintWriter(errors))
+        .execute("setup", "--dir", directory.toString(), machine);
+  }
+}
