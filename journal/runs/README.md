@@ -28,6 +28,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Fault tests, and checks of the promises
 
+- [The five promises, with early counts and a drained site](promises-on-the-new-report-path.md)
+- [Standby collectors and full windows, on real processes](standby-collectors-and-full-windows.md)
 - [The first campaign](first-fault-campaign.md)
 - [Sweeps for lost and late reports](no-report-given-up.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
@@ -75,6 +77,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Trials as a user
 
+- [Ranges of prefixes and floors, checked from outside](ranges-and-floors-from-outside.md)
 - [Looking at a sampled network, as a new user](looking-at-a-sampled-network.md)
 - [Testing XDP, and the gate behind a real capture](testing-xdp.md)
 - [Testing the fix for a dead voter's clock](testing-the-fix-for-a-dead-voters-clock.md), which has two gaps and a small regression

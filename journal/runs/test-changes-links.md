@@ -37,3 +37,11 @@ It was still eased, in that the backlog could be another switch's. **So the exte
 | `SimulatedDisk`: a save took 50 ms, and then outlived everything | A save takes 3 ms and outlives a kill. Only a sync, of 50 ms, makes it outlive a loss of power | The product now has both steps. The invariants and their excuses are unchanged |
 
 A second reader found the first as strict. The second is **kinder to a kill,** and fair for a write without a sync. Since nothing orders that write before the commit, that part of K-11 holds as a rule, and not always.
+
+## The simulation's end, while a report is sent again
+
+Seed 14 of `OutagesOnFullUplinksTest.healthySwitchesContributeWithoutExcuses` began to report a lost report, after changes to the report path had moved its timing.
+Two switches had delivered an epoch in time, all coordinators were killed, and the switches sent it again in their full uplinks' spare room. The last frame came at 94.997 s, and the run ended at 95.079.
+
+A run goes on while late frames are arriving, but a frame that had been read once before did not count as late. Now it does, once. The run then has the revision, with every switch, at 95.64 s.
+So nothing was lost, and the test had stopped too soon. What is owed in the end is unchanged, and so is the limit of ten minutes. That revision is still reported as late, which is [K-17](../bugs/K-17-eased-tests.md).

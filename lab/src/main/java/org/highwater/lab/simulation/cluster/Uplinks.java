@@ -51,6 +51,7 @@ public final class Uplinks implements Network.Tap {
 
   private static final class Received {
     final BitSet sequences = new BitSet();
+    final BitSet readLate = new BitSet();
     @Nullable FrameHead sealed;
     boolean whole;
   }
@@ -100,7 +101,8 @@ public final class Uplinks implements Network.Tap {
   public final List<Arrival> arrivals = new ArrayList<>();
 
   /**
-   * When a coordinator last read a frame that was past its deadline, and that none had read before.
+   * When a frame was last read past its deadline for the first time. It may have been read in time
+   * too, by a coordinator that then died.
    */
   public long lastLateFrameMs;
 
@@ -201,8 +203,9 @@ public final class Uplinks implements Network.Tap {
     }
     Run run = new Run(from, incarnation, frame.epoch());
     Received received = runs.computeIfAbsent(run, unused -> new Received());
-    if (!received.sequences.get(frame.sequence())
+    if (!received.readLate.get(frame.sequence())
         && timeline.nowMs() > Epochs.closeMs(frame.epoch()) + Epochs.DEADLINE_MS) {
+      received.readLate.set(frame.sequence());
       lastLateFrameMs = timeline.nowMs();
     }
     received.sequences.set(frame.sequence());
