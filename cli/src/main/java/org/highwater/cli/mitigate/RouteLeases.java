@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
 import org.highwater.core.route.KeyTraffic;
 import org.highwater.core.route.RouteMatch;
 import org.highwater.core.route.RouteRefusedException;
@@ -34,12 +35,16 @@ import org.jspecify.annotations.Nullable;
  * the next renewal.
  *
  * <p>A flood on one host also fires the rules for the prefixes around it. So a prefix's routes
- * await approval, for as long as its alert fires, if an alert for a part of it began at most an
- * epoch later. A flood's first epoch is seldom whole.
+ * await approval, for as long as its alert fires, if an alert for a part of it began at most its
+ * own window later, and had not ended before. A flood may have to fill that window to be listed.
  */
 final class RouteLeases {
   /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */
   private static final Duration MAX_LEASE = Duration.ofMinutes(5);
+
+  /** After this, no window has any of an ended alert's traffic. */
+  private static final Duration LONGEST_WINDOW =
+      Duration.ofMillis(Query.MAX_WINDOW_EPOCHS * Epochs.LENGTH_MS);
 
   /** A firing alert whose routes the policy allows, whether or not they are announced. */
   private static final class Lease {
@@ -65,12 +70,18 @@ final class RouteLeases {
       return Instant.parse(alert.path("startsAt").asText());
     }
 
+    /** A steady flood that raised it began no sooner. */
+    Instant windowStart() {
+      long epochSeconds = Duration.ofMillis(Epochs.LENGTH_MS).toSeconds();
+      return start().minusSeconds(alert.at("/annotations/window_seconds").asLong(epochSeconds));
+    }
+
     /** Whether the other alert's traffic may be all that raised this one. */
     boolean isExplainedBy(Lease other) {
       return other.targets.stream()
               .anyMatch(
                   part -> targets.stream().anyMatch(all -> all.covers(part) && !all.equals(part)))
-          && !other.start().isAfter(start().plusMillis(Epochs.LENGTH_MS))
+          && !other.windowStart().isAfter(start())
           && KeyTraffic.mayOverlap(note("traffic"), other.note("traffic"));
     }
   }
@@ -82,6 +93,9 @@ final class RouteLeases {
 
   /** By the alert's labels. Several alerts may ask for one route. */
   private final Map<Map<String, String>, Lease> leases = new HashMap<>();
+
+  /** With their true ends. A host's alert may end while the rule for its prefix still waits. */
+  private final List<Lease> resolved = new ArrayList<>();
 
   /** Includes those whose announcement failed, since it may have taken effect all the same. */
   private final Set<Route> announced = new HashSet<>();
@@ -117,6 +131,9 @@ final class RouteLeases {
       Lease before = leases.remove(labels);
       asked.remove(labels);
       if (!end.isAfter(now)) {
+        if (before != null) {
+          resolved.add(new Lease(before.alert, List.of(), before.targets, end));
+        }
         continue;
       }
       try {
@@ -179,6 +196,12 @@ final class RouteLeases {
       noteIfExplained(lease, other);
       noteIfExplained(other, lease);
     }
+    Instant start = lease.start();
+    for (Lease other : resolved) {
+      if (other.end.isAfter(start)) {
+        noteIfExplained(lease, other);
+      }
+    }
   }
 
   private void noteIfExplained(Lease wide, Lease narrow) {
@@ -220,6 +243,7 @@ final class RouteLeases {
   /** Withdraws the routes that no alert asks for any more. */
   synchronized void expire(Instant now) throws IOException {
     leases.values().removeIf(lease -> !lease.end.isAfter(now));
+    resolved.removeIf(lease -> lease.end.plus(LONGEST_WINDOW).isBefore(now));
     Set<Route> wanted = wanted();
     for (Route route : List.copyOf(announced)) {
       if (!wanted.contains(route)) {

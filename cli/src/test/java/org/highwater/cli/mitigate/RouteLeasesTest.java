@@ -122,6 +122,29 @@ class RouteLeasesTest {
     assertThat(routes).containsExactly("203.0.113.5/32");
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, false", "60, false", "65, true"})
+  void aHostThatPassesItsThresholdWithinItsWindowHoldsThePrefixBack(int later, boolean isDropped)
+      throws IOException {
+    ArrayNode host = decided(alert(VICTIM, FIRING), "window_seconds", "60");
+    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(later).toString());
+    leases(RouteAction.BLACKHOLE).accept(host.addAll(alert(AROUND, FIRING)), NOW.plusSeconds(70));
+    assertThat(routes.contains("203.0.113.0/25")).isEqualTo(isDropped);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "25, false", "30, true"})
+  void aHostsAlertThatEndedWhileThePrefixWaitedHoldsItBack(int prefixStart, boolean isDropped)
+      throws IOException {
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
+    leases.accept(alert(VICTIM, FIRING), NOW);
+    leases.accept(alert(VICTIM, 30), NOW.plusSeconds(31));
+    ArrayNode prefix = alert(AROUND, FIRING);
+    ((ObjectNode) prefix.get(0)).put("startsAt", NOW.plusSeconds(prefixStart).toString());
+    leases.accept(prefix, NOW.plusSeconds(95));
+    assertThat(routes).isEqualTo(isDropped ? Set.of("203.0.113.0/25") : Set.of());
+  }
+
   @Test
   void aSpreadFloodKeepsItsRouteWhenAHostInsideItFiresLater() throws IOException {
     RouteLeases leases = leases(RouteAction.BLACKHOLE);

@@ -86,9 +86,9 @@ final class LeaseDelivery extends DeliveryQueue {
 
   /**
    * A flood on one host also fires the rules for the prefixes around it, and {@code mitigate} holds
-   * their routes back only once it has the host's alert. So a rule waits an epoch longer than its
-   * owner's quickest rule for each longer prefix. A range of prefixes lists such a flood under a
-   * wider key until it fills a window, so its rule waits at least an epoch longer than that.
+   * their routes back only once it has the host's alert. The host may be listed only when its flood
+   * has filled a window. So a rule outwaits its owner's quickest rule for each longer prefix by
+   * that rule's window, and a range of prefixes waits an epoch longer than its own window.
    */
   private List<AlertRule> withHostsFirst(List<AlertRule> rules) {
     Map<String, NavigableMap<Integer, List<AlertRule>>> byOwnerAndLength = new HashMap<>();
@@ -106,15 +106,15 @@ final class LeaseDelivery extends DeliveryQueue {
     for (NavigableMap<Integer, List<AlertRule>> byLength : byOwnerAndLength.values()) {
       int leastEpochs = 0;
       for (List<AlertRule> alike : byLength.reversed().values()) {
-        int quickest = Integer.MAX_VALUE - 1;
+        int quickest = Integer.MAX_VALUE;
         for (AlertRule rule : alike) {
           Query query = state.queries().find(rule.getQuery()).orElseThrow().newest().query();
           int pastWindow = query.isRange() ? query.windowEpochs() + 1 : 0;
           int epochs = Math.max(Math.max(leastEpochs, pastWindow), rule.getForEpochs());
           delayed.put(rule.getNumber(), rule.toBuilder().setForEpochs(epochs).build());
-          quickest = Math.min(quickest, epochs);
+          quickest = (int) Math.min(quickest, (long) epochs + query.windowEpochs());
         }
-        leastEpochs = quickest + 1;
+        leastEpochs = quickest;
       }
     }
     return rules.stream().map(rule -> delayed.getOrDefault(rule.getNumber(), rule)).toList();

@@ -223,6 +223,9 @@ public final class Payloads {
       if (!alert.track().getTraffic().isEmpty()) {
         annotations.put("traffic", alert.track().getTraffic());
       }
+      if (alert.query().hasWindow()) {
+        annotations.put("window_seconds", String.valueOf(alert.query().windowSeconds()));
+      }
       if (alert.track().hasApproved()) {
         annotations.put("decision", alert.isWithdrawn() ? "withdrawn" : "approved");
       }
