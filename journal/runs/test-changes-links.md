@@ -45,3 +45,14 @@ Two switches had delivered an epoch in time, all coordinators were killed, and t
 
 A run goes on while late frames are arriving, but a frame that had been read once before did not count as late. Now it does, once. The run then has the revision, with every switch, at 95.64 s.
 So nothing was lost, and the test had stopped too soon. What is owed in the end is unchanged, and so is the limit of ten minutes. That revision is still reported as late, which is [K-17](../bugs/K-17-eased-tests.md).
+
+## A second reading of that, and of three other changes
+
+These verdicts come from reading alone.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `Uplinks` counts a frame that comes again as late | Yes. It called a report lost 82 ms after its last frame was read | About loss, yes. Each frame prolongs a run only once, the limit stands, and a switch that can have no backlog is still judged first. Some runs get more time, and as before another switch's frames can earn it |
+| `FloodedTraffic`'s 480 more calm epochs | Yes. Once its traces had ended, it blamed the product for answers without the victim | In every assertion, yes, and the earlier epochs are the same. But their end was an accidental limit of 370 s, which [S-1701](../bugs/S-1701-labels-spelt-again-for-every-filter.md) broke. Such a slowdown now fails only if an answer or a request suffers |
+| `FloodTrial` submits again | Probably. A stalled sender earns a right refusal, but for the build's own failure that cause is inferred | About notices, yes: sFlow's floods are scheduled after admission. **About admission it is eased.** The phrase appears if any switch lost any sample, even where that did not cause the refusal. So samples that the product itself loses in its first two minutes no longer fail the test |
+| `FrameTest` and `ReportFuzzer` compare a `ByteBuffer` | No. The record's type changed | Yes. All five fields and every byte are still compared, and the fuzzer decodes the same bytes |
