@@ -114,7 +114,7 @@ class CommandLineIT {
     String git = tokenOf("git", "--role administrator --unlimited");
     Path list =
         Files.writeString(directory.resolve("peers.csv"), "prefix;peer\r\n0.0.0.0/0;all\r\n");
-    Path secret = Files.writeString(directory.resolve("pager.token"), "s3cret-1\n");
+    Path secret = Files.writeString(directory.resolve("siren.token"), "s3cret-1\n");
     Path queries =
         Files.writeString(
             directory.resolve("git.sql"),
@@ -123,18 +123,18 @@ class CommandLineIT {
         """
         lists: {peers: peers.csv}
         destinations:
-          pager: {kind: webhook, url: "http://127.0.0.1:1/s3cret-path", bearer_token: {file: pager.token}}
+          siren: {kind: webhook, url: "http://127.0.0.1:1/s3cret-path", bearer_token: {file: siren.token}}
         rules:
-          - {query: by-peer, to: pager, on: degraded}
+          - {query: by-peer, to: siren, on: degraded}
         """;
     Path file = Files.writeString(directory.resolve("git.yaml"), settings);
     Object[] files = {git, "-f", queries, file};
     List<String> added =
         List.of(
             "list,peers,add",
-            "destination,pager,add",
+            "destination,siren,add",
             "query,by-peer,add",
-            "rule,by-peer to pager,add");
+            "rule,by-peer to siren,add");
     assertThat(foretoldAndApplied("", files)).contains(added);
     run("query apply --prune --dry-run", files).ok();
 
@@ -142,7 +142,7 @@ class CommandLineIT {
     Files.writeString(list, "prefix,peer\n0.0.0.0/0,everyone\n");
     Files.writeString(file, settings.replace("degraded", "degraded, hold_down: 5m"));
     assertThat(foretoldAndApplied("", files))
-        .contains("1 relabelled", "changes its credential", "query,by-peer,keep", "pager,replace");
+        .contains("1 relabelled", "changes its credential", "query,by-peer,keep", "siren,replace");
     assertThat(standingRulesOf("git"))
         .singleElement()
         .satisfies(rule -> assertThat(rule.path("hold_down_epochs").asInt()).isEqualTo(60));
@@ -150,7 +150,7 @@ class CommandLineIT {
     // Kinds that the files leave out are not pruned, and a secret that they leave out is kept.
     run("query apply --prune --dry-run", git, "-f", queries).ok();
     Files.writeString(
-        file, "destinations: {pager: {kind: webhook, url: 'http://127.0.0.1:1/REDACTED'}}");
+        file, "destinations: {siren: {kind: webhook, url: 'http://127.0.0.1:1/REDACTED'}}");
     run("query apply --prune --dry-run", git, "-f", file).ok();
     Files.writeString(file, "rules: [{query: by-peer, to: pagre}]\nlists: {}");
     assertThat(run("query apply --prune", files).exits(ExitCodes.MALFORMED).err())
@@ -158,13 +158,13 @@ class CommandLineIT {
 
     Files.writeString(file, "rules: []\nlists: {}\ndestinations: {}");
     assertThat(foretoldAndApplied(" --prune", files))
-        .contains("pager,remove", "list,peers,refused");
+        .contains("siren,remove", "list,peers,refused");
     assertThat(standingRulesOf("git")).isEmpty();
     Files.writeString(queries, "");
     assertThat(foretoldAndApplied(" --prune", files))
         .contains("by-peer,cancel", "list,peers,remove");
     assertThat(run("alert destination list --csv").ok().out())
-        .containsPattern("pager,webhook,[^,]*,true");
+        .containsPattern("siren,webhook,[^,]*,true");
   }
 
   /** Returns the report, once it has seen that a dry run named the same actions. */
