@@ -640,3 +640,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-2](Y-2-overview-without-series.md). An overview that was turned on before series existed showed nothing
 - [Y-3](Y-3-a-full-budget-blamed-on-samples.md). A full budget was blamed on routers' samples
 - [Y-4](Y-4-late-answers-while-history-is-copied.md). Answers were late while a coordinator copied 10 GB of history
+- [M-1801](M-1801-a-returning-node-merges-without-a-switch.md). A coordinator that has just returned merges without a healthy switch

@@ -77,6 +77,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Trials as a user
 
+- [Rules for routes with windows, checked from outside](route-rules-with-windows.md)
 - [Ranges of prefixes and floors, checked from outside](ranges-and-floors-from-outside.md)
 - [Looking at a sampled network, as a new user](looking-at-a-sampled-network.md)
 - [Testing XDP, and the gate behind a real capture](testing-xdp.md)

@@ -50,9 +50,8 @@ public final class ExpectedSwitches {
 
   /** A new set of those that are expected, but not yet available. */
   BitSet awaited(long epoch, Catalog catalog, BitSet available) {
-    // Just after an outage nobody has been heard from, which does not mean that nobody is there.
     BitSet awaited = catalog.enrolled().toBitSet();
-    if (mesh.sinceOutageMs() >= RECONNECT_MS) {
+    if (hasHadTimeToHear(catalog)) {
       awaited.and(keepingUp.apply(TimeBudget.EXPIRY_MS));
     }
     awaited.andNot(lostSites.switches());
@@ -60,6 +59,17 @@ public final class ExpectedSwitches {
     awaited.andNot(locations.excused(epoch));
     awaited.andNot(available);
     return awaited;
+  }
+
+  /**
+   * Just after an outage nobody has been heard from, which does not mean that nobody is there. A
+   * node that was cut off alone knows as little of the switches of an aggregator that it still
+   * lacks.
+   */
+  private boolean hasHadTimeToHear(Catalog catalog) {
+    return mesh.sinceOutageMs() >= RECONNECT_MS
+        && (mesh.steadyForMs() >= RECONNECT_MS
+            || mesh.view().members().size() >= catalog.aggregators().size());
   }
 
   boolean leavesOutSlowSwitches(long epoch, Catalog catalog) {
