@@ -56,3 +56,5 @@ These verdicts come from reading alone.
 | `FloodedTraffic`'s 480 more calm epochs | Yes. Once its traces had ended, it blamed the product for answers without the victim | In every assertion, yes, and the earlier epochs are the same. But their end was an accidental limit of 370 s, which [S-1701](../bugs/S-1701-labels-spelt-again-for-every-filter.md) broke. Such a slowdown now fails only if an answer or a request suffers |
 | `FloodTrial` submits again | Probably. A stalled sender earns a right refusal, but for the build's own failure that cause is inferred | About notices, yes: sFlow's floods are scheduled after admission. **About admission it is eased.** The phrase appears if any switch lost any sample, even where that did not cause the refusal. So samples that the product itself loses in its first two minutes no longer fail the test |
 | `FrameTest` and `ReportFuzzer` compare a `ByteBuffer` | No. The record's type changed | Yes. All five fields and every byte are still compared, and the fuzzer decodes the same bytes |
+
+After that reading, `FloodTrial` asks again only if its own sender has stood still for over 100 ms. A loss without that fails the trial, as it did before.

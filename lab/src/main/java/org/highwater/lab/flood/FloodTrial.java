@@ -39,6 +39,9 @@ public final class FloodTrial implements Closeable {
 
   private static final int PATIENCE_MS = 120_000;
 
+  /** Fifty of the sender's rounds. */
+  private static final int SENDER_STALL_MS = 100;
+
   /**
    * @param tries of each shape
    * @param background the packets or samples a second at each switch, beside decoys and floods
@@ -65,6 +68,7 @@ public final class FloodTrial implements Closeable {
 
   private List<Flood> floods = List.of();
   private long firstEpoch;
+  private volatile boolean senderHasStalled;
 
   public FloodTrial(Settings settings, Path directory) {
     this.settings = settings;
@@ -196,8 +200,12 @@ public final class FloodTrial implements Closeable {
                 () -> {
                   try {
                     while (true) {
-                      traffic.sendUntil(System.currentTimeMillis(), sink);
+                      long startMs = System.currentTimeMillis();
+                      traffic.sendUntil(startMs, sink);
                       Thread.sleep(2);
+                      if (System.currentTimeMillis() - startMs > SENDER_STALL_MS) {
+                        senderHasStalled = true;
+                      }
                     }
                   } catch (InterruptedException | ClosedChannelException ended) {
                     // The trial is over.
@@ -244,16 +252,18 @@ public final class FloodTrial implements Closeable {
 
   /**
    * All routers are one thread here. If that stands still across a close, admission rightly refuses
-   * the query for as long as it remembers that epoch.
+   * the query for as long as it remembers that epoch. Any other loss is the product's, and fails
+   * the trial.
    */
-  private static String submitOnceNoSampleIsHeldUp(HighwaterClient client, Query query)
+  private String submitOnceNoSampleIsHeldUp(HighwaterClient client, Query query)
       throws InterruptedException {
     long untilMs = System.currentTimeMillis() + PATIENCE_MS;
     while (true) {
       try {
         return client.submit(query).id();
       } catch (ProblemException refusal) {
-        if (!refusal.problem().path("detail").asText().contains("lost or held up")
+        if (!senderHasStalled
+            || !refusal.problem().path("detail").asText().contains("lost or held up")
             || System.currentTimeMillis() > untilMs) {
           throw refusal;
         }
