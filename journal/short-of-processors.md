@@ -49,3 +49,13 @@ At times the host leaves the whole machine two to four of its 32 cores, for 10 t
 We guessed that our own load, or the first touch of memory, set a spell off. But the machine ran 26 cores for minutes with almost nothing stolen, and touching 1.5 GB stole nothing. Two pairs of spells did begin at the same point of a test, which is unexplained.
 
 A coordinator without work still takes about 0.7 s in every 5, much of it in timers. The thresholds' effect on a full fleet's wait was not measured. [R-10](bugs/R-10-cold-switches-starve-coordinators.md) stays open.
+
+## The whole build on that host
+
+At `0e6904c2`, 4,819 tests passed and 21 failed, in 35 minutes. Other tests shared the cores for the first 15.
+
+- Three failed for causes of their own, and are fixed: [M-1801](bugs/M-1801-a-returning-node-merges-without-a-switch.md), [a simulation that ended too soon](runs/test-changes-links.md#the-simulations-end-while-a-report-is-sent-again), and two tests of `CommandLineIT` that shared a destination's name.
+- The other 18 all ran while the host withheld 70 to 87% of the machine: three in a spell of half a minute, one each in two more, and 13 in one of seven minutes. Of the 11 that we read, none had a wrong answer. They were late, lacked switches or notices, dropped packets, or gave up waiting for three JVMs to start.
+
+In such a spell the machine gets three to eight cores' worth of time, whatever it asks for. No promise of time holds then, and the tests do not know it.
+We did not have the runner repeat a job that met a spell, since a failure must not be run again until it passes. So the build needs a host that does not do this.
