@@ -59,3 +59,19 @@ At `0e6904c2`, 4,819 tests passed and 21 failed, in 35 minutes. Other tests shar
 
 In such a spell the machine gets three to eight cores' worth of time, whatever it asks for. No promise of time holds then, and the tests do not know it.
 We did not have the runner repeat a job that met a spell, since a failure must not be run again until it passes. So the build needs a host that does not do this.
+
+## The coordinators' thresholds were taken back
+
+`FloodIT` failed in both whole builds with the higher thresholds: an operator got no reply in 2 s during a flood. The second time, the host was withholding nothing.
+We then timed that operator's requests, in ms, during the flood of unfinished bodies. The variants ran side by side, on five cores each of a busy machine.
+
+| the optimising compiler waits for | median | slowest |
+| --- | ---: | ---: |
+| the default 5,000 calls | 19; 37 | 716; 995 |
+| 100,000 calls | 479; 306 | 1,486; 1,236 |
+| 100,000, but the default for the API and its libraries | 464 | 1,256 |
+
+A flood meets code that has been nearly idle, which is just what the change left unoptimised. So coordinators have the default again, and the design stays at `2ef2dba2`. The lab's shared switch processes keep it.
+[The second run on many machines](where-the-time-goes.md#the-second-run) had the higher thresholds.
+
+`ScenariosIT` then needs 3.6 cores on average again, for its four clusters. It now gets eight in place of five. Its limits and workloads are unchanged, but that is more room than it had, and nobody else has checked this change.

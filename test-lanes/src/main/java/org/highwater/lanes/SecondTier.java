@@ -42,6 +42,9 @@ final class SecondTier {
 
   /** No job gets fewer than two, since threads on one core hide each other's races. */
   private static int cores(BuiltModule module, TestMethod test) {
+    if (test.tags().contains("several-clusters")) {
+      return 8;
+    }
     if (test.tags().contains("sweep")) {
       return 6;
     }

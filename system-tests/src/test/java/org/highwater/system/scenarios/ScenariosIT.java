@@ -46,6 +46,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * until every query of theirs has been admitted, however long this machine takes over that.
  */
 @Tag("timed")
+@Tag("several-clusters")
 class ScenariosIT {
   /** One full link in small: 200,000 address pairs an epoch. */
   private static final Workload BUSY = Workload.parse("wide,seed=1,switches=1,markers");
