@@ -75,3 +75,5 @@ A flood meets code that has been nearly idle, which is just what the change left
 [The second run on many machines](where-the-time-goes.md#the-second-run) had the higher thresholds.
 
 `ScenariosIT` then needs 3.6 cores on average again, for its four clusters. It now gets eight in place of five. Its limits and workloads are unchanged, but that is more room than it had, and nobody else has checked this change.
+
+The second build also failed `MitigationIT`, whose two `mitigate` processes had been given the same free port by chance. The tests now give no port out twice.

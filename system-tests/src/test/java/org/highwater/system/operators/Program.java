@@ -13,11 +13,15 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.highwater.system.support.Installed;
 
 /** Somebody else's server, listening on a free local port. */
 public record Program(Process process, URI address) implements AutoCloseable {
+  private static final Set<Integer> PORTS_GIVEN = ConcurrentHashMap.newKeySet();
+
   static Program serve(String name, Path directory, String... options) throws IOException {
     String listen = "127.0.0.1:" + freePort();
     List<String> command =
@@ -33,9 +37,14 @@ public record Program(Process process, URI address) implements AutoCloseable {
     return new Program(process, URI.create("http://" + listen));
   }
 
+  /** Never the same one twice, since a program that was given one may have yet to bind it. */
   public static int freePort() throws IOException {
-    try (ServerSocket free = new ServerSocket(0)) {
-      return free.getLocalPort();
+    while (true) {
+      try (ServerSocket free = new ServerSocket(0)) {
+        if (PORTS_GIVEN.add(free.getLocalPort())) {
+          return free.getLocalPort();
+        }
+      }
     }
   }
 
