@@ -56,3 +56,13 @@ We suspected them behind stalls of 200 ms, and read `/proc/net/netstat` every se
 The switches' `TCPDSACKRecv` equalled their probes exactly, so those probes repeated data that had already arrived. The clients had no probes.
 The coordinators' probes are about as many in slow epochs as in quick ones. About 13 an epoch in the newer code drew no such notice of a duplicate, so the counts do not rule out a few waits for a probe.
 This says nothing of real links, which lose packets.
+
+## The storm has no comparison
+
+We began the same with `storm-up --fault kill-two --coordinators 5 --warm-up 4 --epochs 4`, rough, in one site, on another such VM. Each first run also made its recording.
+
+`118fae26` passed, in 305 s with its recording. It admitted 497, with 98.0% `ok` and at least 99.9% of the switches. Over 13 epochs the median wait was 1,002 ms, the slowest answer was read at 1,933 ms, and an epoch took 53.9 CPU-seconds.
+No answer was wrong or missing, and none was counted exactly. `TCPTimeouts` did not grow.
+
+**`b6d5107d` gave no figures: our limit of 480 s ended it.** It had used 9,700 CPU-seconds, against the older code's 6,000. It alone had `--oracle-seconds 12`, and counting overran its allowance in run 2 above, so that is our guess at the cause.
+Its log was not kept, so a fault or a slower recording is not ruled out. The other four runs were not made.
