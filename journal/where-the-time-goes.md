@@ -112,7 +112,7 @@ A submission took 737 ms at the median, and 8.2 s at the p99, over the whole run
 In calm, the coordinators wait for over half of the time, so less work would gain little. In the order of their size:
 
 1. **Stalls of about 200, 400 or 600 ms between two steps,** with nothing computing. Five of seven epochs that we read step by step had one. In one, the last counts left at 520 ms and their totals at 1,139.
-   Those are the times of TCP's retransmission timeouts, and [other runs](many-sites.md) found drops at the tunnels, but we recorded no TCP counters here. The four quickest epochs took 630 to 700 ms. The next step is to count timeouts by link, and to try a lower `tcp_rto_min_us`.
+   Those are the times of TCP's retransmission timeouts, and [other runs](many-sites.md) found drops at the tunnels, but we recorded no TCP counters here. [On one machine](runs/after-the-earlier-sort.md#tcps-timeouts-are-not-the-stalls) there were no timeouts. The four quickest epochs took 630 to 700 ms. The next step is to count timeouts by link, and to try a lower `tcp_rto_min_us`.
 2. **The last seals:** 90% are read by 91 ms, and the last at 328. The slowest is made at 139, so about 190 ms pass at a busy switch's uplink or on its way.
 3. **A second round of sketches** still followed the assembler's reply in five of those seven epochs, so some guess for a new query does not suit. That is two trips.
 

@@ -5,6 +5,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Benchmarks
 
+- [The main job after the earlier sort](after-the-earlier-sort.md)
 - [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
 - [Against pmacct and packet sampling](against-packet-sampling.md)
 - [The scenarios at full size](scenarios.md)

@@ -66,3 +66,6 @@ No answer was wrong or missing, and none was counted exactly. `TCPTimeouts` did 
 
 **`b6d5107d` gave no figures: our limit of 480 s ended it.** It had used 9,700 CPU-seconds, against the older code's 6,000. It alone had `--oracle-seconds 12`, and counting overran its allowance in run 2 above, so that is our guess at the cause.
 Its log was not kept, so a fault or a slower recording is not ruled out. The other four runs were not made.
+
+We then ran `ad4f5fe6` twice on another such VM, with the same seed and without exact counting. It passed both times, in 302 s with its recording, so the counting was the likely cause.
+Both runs admitted 497, with 98.0% `ok` and at least 99.9% of the switches. The median waits were 900 and 805 ms, the epoch of the kills took 2,006 and 2,106, and an epoch took 49.7 and 49.2 CPU-seconds. The target for the kills is 1 s.
