@@ -77,3 +77,5 @@ A flood meets code that has been nearly idle, which is just what the change left
 `ScenariosIT` then needs 3.6 cores on average again, for its four clusters. It now gets eight in place of five. Its limits and workloads are unchanged, but that is more room than it had, and nobody else has checked this change.
 
 The second build also failed `MitigationIT`, whose two `mitigate` processes had been given the same free port by chance. The tests now give no port out twice.
+
+The third build found that A-1303's fix had `mitigate` refuse every alert without a `startsAt`, which only an alert for a wider prefix had needed before. It is read only for those again.

@@ -76,11 +76,15 @@ final class RouteLeases {
       return start().minusSeconds(alert.at("/annotations/window_seconds").asLong(epochSeconds));
     }
 
+    boolean isWiderThan(Lease other) {
+      return other.targets.stream()
+          .anyMatch(
+              part -> targets.stream().anyMatch(all -> all.covers(part) && !all.equals(part)));
+    }
+
     /** Whether the other alert's traffic may be all that raised this one. */
     boolean isExplainedBy(Lease other) {
-      return other.targets.stream()
-              .anyMatch(
-                  part -> targets.stream().anyMatch(all -> all.covers(part) && !all.equals(part)))
+      return isWiderThan(other)
           && !other.windowStart().isAfter(start())
           && KeyTraffic.mayOverlap(note("traffic"), other.note("traffic"));
     }
@@ -196,9 +200,8 @@ final class RouteLeases {
       noteIfExplained(lease, other);
       noteIfExplained(other, lease);
     }
-    Instant start = lease.start();
     for (Lease other : resolved) {
-      if (other.end.isAfter(start)) {
+      if (lease.isWiderThan(other) && other.end.isAfter(lease.start())) {
         noteIfExplained(lease, other);
       }
     }
