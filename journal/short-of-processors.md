@@ -55,7 +55,8 @@ A coordinator without work still takes about 0.7 s in every 5, much of it in tim
 At `0e6904c2`, 4,819 tests passed and 21 failed, in 35 minutes. Other tests shared the cores for the first 15.
 
 - Three failed for causes of their own, and are fixed: [M-1801](bugs/M-1801-a-returning-node-merges-without-a-switch.md), [a simulation that ended too soon](runs/test-changes-links.md#the-simulations-end-while-a-report-is-sent-again), and two tests of `CommandLineIT` that shared a destination's name.
-- The other 18 all ran while the host withheld 70 to 87% of the machine: three in a spell of half a minute, one each in two more, and 13 in one of seven minutes. Of the 11 that we read, none had a wrong answer. They were late, lacked switches or notices, dropped packets, or gave up waiting for three JVMs to start.
+- `FloodIT` probably failed for [the compiler's thresholds](#the-coordinators-thresholds-were-taken-back).
+- The other 17 all ran while the host withheld 70 to 87% of the machine: two in a spell of half a minute, one each in two more, and 13 in one of seven minutes. No failure's message showed a wrong answer. They were late, lacked switches or notices, dropped packets, or gave up waiting for three JVMs to start.
 
 In such a spell the machine gets three to eight cores' worth of time, whatever it asks for. No promise of time holds then, and the tests do not know it.
 We did not have the runner repeat a job that met a spell, since a failure must not be run again until it passes. So the build needs a host that does not do this.
@@ -79,3 +80,4 @@ A flood meets code that has been nearly idle, which is just what the change left
 The second build also failed `MitigationIT`, whose two `mitigate` processes had been given the same free port by chance. The tests now give no port out twice.
 
 The third build found that A-1303's fix had `mitigate` refuse every alert without a `startsAt`, which only an alert for a wider prefix had needed before. It is read only for those again.
+That build, of `ad4f5fe6`, met no spell and took 23 minutes: 4,853 tests passed, and four failed by this bug. After the fix we ran only the 25 tests of mitigation and the command line, which passed.
