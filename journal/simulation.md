@@ -5,7 +5,7 @@
 The path from a switch to an answer is a few thousand lines of timers. Tests on real processes try a
 fault in tens of seconds and cannot repeat one exactly. The simulation runs the same classes in virtual
 time, about 500 faults a minute on each core, and any run again from its seed.
-[How to run it](../docs/how-to/simulation.md).
+[How to run it](../docs/how-to/fault-tests.md#in-the-simulation).
 
 ## Choices
 

@@ -15,7 +15,7 @@ An unfinished transfer was dropped only when Raft started, which waited for room
 
 Unfinished transfers are dropped whenever Raft stops, and as soon as the disk is full. A receiver refuses the first chunk of a snapshot that does not fit, and makes room if that can be enough.
 It deletes `set-aside/`, and then its own snapshots, entries and store. It keeps its term and vote, so it needs no roll call while another voter is away.
-[Recovery](../../docs/recovery.md#catching-up-by-snapshot) says why that is safe. If the snapshot cannot fit, nothing is deleted, and `/readyz` says how much is needed. The default limit stays at half of the disk.
+That is safe because the receiver still elects no log older than the one it had. If the snapshot cannot fit, nothing is deleted, and `/readyz` says how much is needed. The default limit stays at half of the disk.
 
 ## Test
 

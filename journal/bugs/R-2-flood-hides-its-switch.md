@@ -16,7 +16,7 @@ that a report takes over two bytes, but a pair that several counts share takes w
 
 The limits are unchanged, and are now in `Budgets`, where both ends read them. `FrameBuilder` counts the most words that each report can become, and `ReportWriter` keeps one account for
 all four limits. `PairThrottle` samples less to stay within it, beginning with the counts that are beyond their envelope, and sums are not reported early beyond it. The answers state the wider bound.
-Admission charges a report at least a byte of uplink for each word, so what it promises fits. [The page on overload](../../docs/overload.md#what-coordinators-will-decode) has the steps.
+Admission charges a report at least a byte of uplink for each word, so what it promises fits. [The limits](../../docs/reference/limits.md#reports) have the figures.
 
 If shedding ever fails, the switch discards the rest and seals the epoch as partial, so it is never taken for damaged. `SheddingTest` forces that step.
 

@@ -24,7 +24,7 @@ Each showed in at least two runs or tries, and its control was right.
 | 13 | The retry of a saved query gets a 400 once a switch that it names has been renamed | the retry before the renaming |
 | 14 | A NetFlow v9 router that exports late in each second has its flows placed that much too early, in `ok` and exact answers | exports early in the second |
 
-Finds 6, 9 and 14 used scripted exporters. [The reference](../../docs/reference/traces.md) mentions the behaviour behind 9 and 14, but no known issue does.
+Finds 6, 9 and 14 used scripted exporters. [The reference](../../docs/reference/captures.md#traces) mentions the behaviour behind 9 and 14, but no known issue does.
 
 ## Runs
 
