@@ -1,26 +1,22 @@
 # Journal
 
-Each file records one design decision. It gives the problem, every option that was tried with its numbers,
-what failed, and our wrong guesses. [The design](../docs/design.md) is the short version, and [the results](../docs/performance.md) have the current figures.
+Each file records one design decision: the problem, every option that was tried with its numbers, what failed, and our wrong guesses.
 
-Entries describe the code as it was at the commits that they name. Older ones use [earlier names](earlier-names.md) for some classes and ideas.
-`wide`, `kestrel`, `dense` and "the mix" are [the benchmark's workloads](../docs/reference/workloads.md).
+## Ten entries to read first
 
-## The main decisions
+1. [Error as a budget](error-as-a-budget.md). How much may each switch leave out? It earns error in proportion to its own traffic, so the errors add up to the bound wherever traffic enters.
+2. [Token buckets](token-buckets.md). Hundreds of sums fit in 64,000 counters because small keys take no table entry.
+3. [What a distinct count costs](distinct-counts.md). Pairs are sampled by a shared hash, sorted and packed into under 30 bits each, to fit in 2 Mbps.
+4. [Store, then ask](store-then-ask.md). Relaying every report missed the deadline in a storm, so only sketches and heavy keys cross between coordinators.
+5. [The deadline at any load](deadline.md). What happens when a merge is late or a link is full.
+6. [What admission reserves](admission-cost-model.md). A query is priced at the most expensive traffic inside its envelope.
+7. [Recovery with fixed seats](recovery-with-seats.md). A voter that may have forgotten something does not vote until it has caught up.
+8. [Stated facts about flows](stated-facts-about-flows.md). Guessing a router's settings gave wrong answers, so they are stated, and exports can only refute them.
+9. [Fault tests](fault-tests.md). Clients record what they see while nodes fail, and a checker holds that record to each promise.
+10. [Where the time goes](where-the-time-goes.md). The wait of 4,000 real switches in three sites, phase by phase.
 
-| question | decision |
-| --- | --- |
-| How much may each switch leave out? | It [earns error in proportion to its own traffic](error-as-a-budget.md), so the errors add up to the bound wherever traffic enters |
-| How do hundreds of sums fit in 64,000 counters? | Small keys take no entry, and draw on [token buckets](token-buckets.md) |
-| How do distinct counts fit in 2 Mbps? | Pairs are [sampled by a shared hash, sorted and packed](distinct-counts.md) into under 30 bits each |
-| How does the merge survive a storm? | [Reports stay where they arrive](store-then-ask.md), and only sketches and heavy keys cross between coordinators. Relaying every report missed the deadline |
-| What if a link is full? | It is paced, and [the deadline rests on one commit of the log](deadline.md) |
-| Which queries are admitted? | Those that fit at [the most expensive traffic inside their envelope](admission-cost-model.md) |
-| How can a coordinator start from an old disk? | [Voters have fixed seats](recovery-with-seats.md), and one that may have forgotten does not vote until it has caught up |
-| How is a router's export trusted? | Each fact about it is [stated, and evidence can only refute it](stated-facts-about-flows.md), and [counted losses go into the bound](counted-losses.md) |
-| How do we know that it works? | Clients [record what they see during faults](fault-tests.md), and [an exact oracle](benchmark-method.md) counts the same traffic |
-
-The sections below list every decision.
+The sections below list every entry. Entries describe the code as it was at the commits that they name, and older ones use [earlier names](earlier-names.md) for some classes and ideas. `wide`, `kestrel`, `dense` and "the mix" are [the benchmark's workloads](../docs/reference/workloads.md).
+[The design](../docs/design.md) is the short version, and [the results](../docs/performance.md) have the current figures.
 
 ## Counting on a switch
 
