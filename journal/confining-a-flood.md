@@ -65,3 +65,15 @@ Shares of the matching traffic presume no more than before. A customer's traffic
 ## Cost
 
 With [the start's price](pricing-the-start.md), the switch's code gained about 425 lines and lost 68, and admission's gained 143 and lost 58.
+
+## The rules and what each protects, at `ef18d310`
+
+A switch is flooded once 30,000 packets with a mean of under 256 bytes have come at over a million a second, and at three times its earlier pace (`FloodDetector`). Until the epoch ends, these rules confine the flood to the queries that it matches.
+
+| rule | what it protects |
+| --- | --- |
+| Measurements beyond their envelopes share 8 million samples a second, at once | the processor |
+| A distinct count beyond its envelope halves its probability for each further 128th of its reserved reports | the duplicate filter and the uplink, which all counts share |
+| Sums report early only what they have reserved together, before those that are leaving their envelopes give way. One of those that has overrun its reservation by 40 kB goes first | the uplink |
+| Pairs wait in bands, so that a lower cut discards them unsent | the uplink |
+| Shares of the whole traffic presume half of the last total before the flood. A switch that was slow first waits for a million packets | the processor, the counters and the uplink at each epoch's start |

@@ -63,3 +63,8 @@ The traffic was the trial's own, which is far lighter than `wide`'s.
 - Nothing was measured under a profile's own traffic, or in a storm. Where a new query would be refused, as on a full `kestrel`, a rule gets no notices.
 
 A second reader rederived the three kinds of credit, the two tail bounds and the union, and found the code to match them. It found no false notice. It did not read admission, streams, alerts or the sources' checks.
+
+## The limits on reports, at `ef18d310`
+
+A query's table takes 200 to 2,120 counters, and all such tables at most 24,000. In an epoch, a query has at most 1,000 notices, and a switch sends at most 256 reports, and 16 more for each T in its envelope.
+A switch sends at most one such message in 50 ms, and the fleet 20,000 a second. Answers come first: a switch sends no early report while it has a backlog, or its home's link is full.

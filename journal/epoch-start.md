@@ -70,3 +70,8 @@ What failed or was left:
 - **Sampling coarsely only until the presumption is passed** was only reasoned. It would give those 10,000 counters back, but every switch must then know the last epoch's total to take its slack back. It is the next thing to try.
 - **A fleet that starts from idle** has nothing to presume, and is as slow as before. With a full plan it also lost 61 of `dense`'s 417 answers. Coarse sampling was blamed first, wrongly:
   the duplicate filters grew before the sums had shown any need, and took up to half of their counters. Sums now keep their reservations after an idle epoch, and all 417 are `ok`. `PairFiltersTest` fails without that: sums are left 23,811 of the 40,000 counters that they reserved.
+
+## When a switch presumes, at `ef18d310`
+
+A switch with over a million packets a second may presume a twentieth of the last epoch's total. If it was not fast in the last epoch, it does so once a million packets have come at that pace, or 100,000 wait in its queue. A new switch, or one that has been fast before, needs only 32,768 at three times that pace.
+In later ones it also starts with its part of the spare error, so that it has tokens at once. Its first 4,096 records wait in the flow cache, and if they come at under a twentieth of the last epoch's pace, it presumes nothing.

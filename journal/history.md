@@ -104,3 +104,10 @@ Keeping both kinds would have doubled the overview's queries. The page leaves th
 `SeriesThroughFaultsTest` keeps every sum of four simulated scenarios, and holds each point to exact counts on 12 seeds of each. It passed at its first run, as did `SeriesIT` on real processes. The recipe for Grafana has not been tried against a running Grafana.
 
 The work added about 4,150 lines of product code, and removed 170.
+
+## Sizes and widths, at `ef18d310`
+
+Admission reserves `history` for a full series: about 18 bytes for each key above half the floor, in each of up to 24,000 steps. A step keeps smaller keys too while its reservation has room.
+The budget is a fifth of the disk, or `history_megabytes`. What cancelled queries still hold, and what standing ones take beyond their reservations, is taken off it. A full budget refuses new queries, and drops no step.
+
+On samples, a kept query of labels has every sample counted, if that takes under 15% of each budget. A five-minute interval is then 1.1 to 1.3 times as wide as the sampling forces, and up to 1.5 times for a few hundred samples. With other keys it is several times as wide below the threshold.

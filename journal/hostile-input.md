@@ -349,3 +349,13 @@ By reading, keys cannot be made to collide in a table or a sketch, since each me
 - **A forecast of 999,000 pairs has the distinct count refused,** in 9 of 36 verdicts still and 8 of 35 with churn, as a sealed message [does](#what-still-gets-through). The three sums fit, and the refusal offers to leave the switch out. It was still refused a minute after the last forecast.
 - A switch that fills one partition and seals just before the cutoff added up to 1 s to the merge, on one thread. Beside full traffic, or with a failure, that could pass the deadline. It was not tried.
 - Frames that were sent up to 30 s ahead outlive a revocation. Spare copies do not name their certificate, so dropping them needs a change of the wire. ([That has been made since.](bugs/K-7-stolen-switch-key.md))
+
+## The limits on a switch's claims, at `ef18d310`
+
+- A claim is implausible if it is over four times any other's, and over 2 million records, 1 million flows or a 100 Gbit/s link's traffic in an epoch. `highwater status` names the switch. Queries that would run on it are priced for its claim, unless that is over 512 times those figures.
+  For the others it counts as four times the next busiest. If the claim is true, list the switch in `admission.trusted_switches`.
+- Only a certificate with a `--max-sampling-rate` can claim sampled input, or that ports are unknown. Any switch can claim flow records, and so have filters on TCP flags refused.
+- The tuning of other switches leaves the largest switch out of its lower bounds, and caps it in its forecasts. It ignores progress that a switch's own statistics contradict.
+- A switch that sends no statistics holds up admission for 6.5 s, at most once in five minutes.
+
+Revocation discards the switch's statistics, and those of its frames that are in no answer yet. A query whose envelope has grown to over four times what the remaining traffic needs then gets a new version, which is priced afresh. It keeps its window, and at least the envelope that it was admitted with.

@@ -47,3 +47,17 @@ Single recorded runs on 32 cores, with seed 408117 and the merge's and the switc
 | `storm-tenfold --fault kill-leader` | 959 ms | 630 to 920 ms | 78.7% | 20 s |
 
 About 500 ms of each is the busiest uplinks' last frames.
+
+## When copies are completed, at `ef18d310`
+
+An epoch that must wait for a revision is copied whole, and written to the disk. `RevisionSafeguards` decides when:
+
+| the epoch lacks | its *spare copies* are completed |
+| --- | --- |
+| a switch that is away or far behind | at the close. If that switch is in service, first answers wait for them until 1 s after the close |
+| a switch that is awaited, or its first answers | 1 s after the close, or at the cutoff if a large epoch lacks only its answers |
+| only `slow` switches | 3 s after the close |
+| only its revision | 10 s after the close |
+
+So a slow switch normally costs no copy and no write. If another switch dies together with its home before the revision, the slow one extends the answer instead.
+While the coordinators are short of processors, an aggregator with 4 MB or more of an epoch puts both off. Until the cutoff, no copies are sent during a large epoch's merge, and a backlog's copies wait for its answers.

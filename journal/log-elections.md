@@ -154,3 +154,16 @@ The copy itself takes 55 of the test's 120 s, since each megabyte costs about th
 
 A start syncs every file of the log, and a received snapshot every one of its own. `DurableFiles.syncTree` did that one file at a time, and now syncs 32 at once.
 With five disks that sync in 500 ms, a trace then showed 28 s from the start's last sync to the first write, of the test's 60 s. The roll call took 6 s of that, in six writes of the seats, and the elections 8 s. That is one run, on two cores of a busy machine.
+
+## The watchdog's rules, at `ef18d310`
+
+`Watchdog` reads the log's positions every 25 ms, on a thread that touches no file. `ProgressRules` has the limits. Time in which the process was paused does not count, and an overload, a start on slow disks or a run of elections lengthens them.
+
+| what it sees | for | what it does |
+| --- | ---: | --- |
+| It leads, and no majority answers | 0.7 s | steps down |
+| It leads, and its disk is behind a follower's | 0.7 s | hands over the lead, at most every 15 s |
+| It leads, and writes or applies nothing while another voter could lead | 1.5 s | hands over the lead, and resigns if that fails |
+| It leads, and commits none of its waiting entries | about 4 s | no coordinator is ready |
+| It is a candidate or has an unsaved term, and neither asks for a vote nor saves a term | 5 s | restarts the log |
+| It leads, and is out of the coordinators' view, or is the only voter short of room | at once | hands over the lead |

@@ -221,3 +221,26 @@ Yes, all three, so none was deleted. The same study with `--policy ours,no-budge
 
 Budget transfer buys nothing on `kestrel`. On `wide` it costs a third more bytes, and without it three sums are degraded inside their envelope at twice the traffic.
 Early flushes cost 11 to 17% more bytes, and halve both what waits for the close and the time to the last seal.
+
+## The order of giving way, at `ef18d310`
+
+A switch plans to have at most 225 kB left to send at the close, which takes 1.06 s. When its reports would not fit, it degrades measurements in this order (`LoadShedding`):
+
+1. **Those beyond their envelope,** the largest first. One that is already degraded is preferred, so that few answers suffer.
+2. **Sums that are about to pass their envelope.**
+3. **Those that have overrun their reservation.**
+4. **Any other.**
+
+The last three give way only if the switch would be late even on a link that never failed. That degrades answers inside their envelopes, which is a bug (Q-8).
+A measurement is beyond its envelope only once this epoch's traffic has really passed it.
+
+A sum is first reported early, and then has its allowed error doubled (`TableFullPolicy`). A distinct count lowers its sampling probability (`PairThrottle`).
+
+### When a switch is short of time
+
+A switch times its own work on the records (`ProcessorBudget`), so a pause is no shortage. Most of that work is for sampled records, so the largest samplers are cut down to one level (`SampleThrottle`).
+
+1. **Those beyond their envelope** give way once the counting thread is busy for over three quarters of the time. Later epochs keep their allowance, until one has time to spare.
+2. **Any other** gives way if the switch would still be over 0.3 s behind at the close. That takes more packets than admission reserves for, and is a bug too (S-102).
+
+Those that give way keep 2 million samples a second between them. Sums of a router's packet samples are never sampled again.

@@ -107,3 +107,48 @@ On real processes, the test of L-24 fails without the check of clocks, and that 
 A node obeyed `join` only on a *reply* from the new cluster. If the founder had moved, and the node was stopped before it heard of that, it polled the old address for good, while the founder polled it in vain.
 `anOrderToJoinIsObeyedThoughOnlyTheFounderKnowsItsAddress` stages that, and hung. A node now also heeds those that poll it. Nothing was lost either way.
 That this was the failure in CI is inferred. The lanes now end with each failure's first lines.
+
+## The rules in detail, at `ef18d310`
+
+**2. Every start is suspect.** A starting node polls the others twice, and counts only second answers. It takes no part until one of these holds:
+
+- Caught-up voters answer from 2 of 3 seats, or 3 of 5. It follows, without a vote.
+- Every seat answers: a *roll call*. It votes only for a log as new as the newest. The roll call fails if anyone knows of a commit beyond that log, or if most disks, or all but one, are empty and one of those has lost its mark too.
+  The switches are asked as well. Each keeps a *receipt* for the last commit that its home told it of, and the voters listen for those for 5 s. If no voter has its mark, they go on listening until a switch connects.
+  One receipt beyond the newest log fails the roll call. A receipt carries an HMAC under a key that only the log holds, so no switch can make one up. It also has a hash of the log, so an old log cannot outgrow it.
+  If every coordinator has rebooted, they then publish nothing and add no query until most switches are heard. At any time, one such receipt stops the coordinator that is shown it, even if its switch is not enrolled.
+  During that wait, a read that a later entry could have changed is a 503, and so is a change of alerts, or a request with an unknown token. Published revisions are still served. So are the status, switches, certificates and revocations, which may be old.
+
+It enters the highest term that it heard, and never votes in it. It is *caught up*, and serves, once it has applied an entry that it proposed.
+A damaged disk counts as empty, and its files move to `set-aside/`. Closed connections, addresses and configuration files prove nothing.
+
+**3. Memory outlives the process.** Before a node votes, acknowledges or commits, it raises its *durability mark*: a private file on tmpfs, in `$RUNTIME_DIRECTORY` or under `/dev/shm`.
+If the next process finds a caught-up mark, and its disk reaches that mark, the restart was only a pause, and rule 2 is skipped. A reboot loses the mark, as does a container's restart that loses the tmpfs.
+
+**4. A seat has one run at a time.** A suspect start takes a higher *run* number, once it would be admitted and nobody still hears the seat's holder.
+
+- Every message carries the highest known run of each seat. A lower run's messages are refused, and its votes stop counting. Nodes sync those numbers, in `log/seats`, before they answer a poll.
+- Most seats must learn of an empty disk. It outranks all runs of the seat's earlier disks. One of those that returns is *displaced*: it counts only if caught-up voters admit it.
+  It claims the seat only after 15 s in which they called it, and none heard its successor. Once the successor's address is announced, they call no other.
+- Every message carries its machine's monotonic time. A peer ends a run whose clock has lost 500 ms, beyond a drift of 0.1%. That machine was suspended, or put back with its memory.
+  A node also ends its own run if the hypervisor says so, through a readable `/dev/vmclock0`.
+
+### How damage is found
+
+| in the data directory | is held to |
+| --- | --- |
+| log entries | each entry's checksum. Only a *torn write* is cut off: an unfinished entry, followed by zeros to the end of a sector or of the file. Any other bad entry is damage |
+| snapshots | their list of checksums, at each start and at both ends of a copy. The store's files must also pass RocksDB's own checksums before they are listed, received or loaded |
+| `history/` | a checksum for each step, at each read. A bad step is copied again |
+| `store/` | RocksDB's checksums, at each read. It is made anew from the snapshot and the log at each start, and when a snapshot finds a bad file in it |
+| `log/history`, `log/seats` | a second copy of their line |
+| `log/trail` | its checksum. If it goes beyond the log's end, or the log is damaged, a roll call waits for a disk that has those entries |
+| `raft-meta.conf`, the members | the seats, and the entry that it was copied from while the log has that |
+| `raft-meta`, the term | the durability mark, or else the terms that rule 2 hears. Its vote is never used after a start |
+| `revoked`, `reports/` | the signature or checksum of each line or record. Other coordinators make up for a bad one |
+
+### Catching up by snapshot
+
+A node that needs purged entries is sent a snapshot, which both ends check. The leader keeps it for that node, unless progress stops for ten minutes or the leader runs short of room.
+A receiver drops its log if that has another entry in the place of the snapshot's last. A start drops the entries of other terms beneath the snapshot.
+A receiver without room deletes `set-aside/`, and then its own log, if that ends before the snapshot. It still elects no log older than the one it had.
