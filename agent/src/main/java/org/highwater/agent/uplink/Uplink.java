@@ -21,6 +21,8 @@ import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets a switch's frames to the coordinators. It stays connected to each of the switch's holders,
@@ -44,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * leaves the switch no backlog.
  */
 public final class Uplink implements Connection.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
+
   /** A disk that takes longer over one write is slower than the uplink. */
   private static final int LONGEST_SPOOL_WAIT_MS = 1_000;
 
@@ -89,6 +93,7 @@ public final class Uplink implements Connection.Listener {
     default void changeCluster(String cluster) {}
   }
 
+  private final int id;
   private final Connection.Dialer dialer;
   private final Clock clock;
   private final SplittableRandom random;
@@ -133,6 +138,7 @@ public final class Uplink implements Connection.Listener {
       SplittableRandom random,
       Owner owner,
       EventCounters events) {
+    this.id = id;
     this.dialer = dialer;
     this.clock = clock;
     this.random = random;
@@ -448,6 +454,14 @@ public final class Uplink implements Connection.Listener {
     if (asked && (route.probedMs > homeDueMs() || relieves)) {
       if (home != null) {
         events.count("failovers");
+        LOG.debug(
+            "Switch {} leaves {} for {}, {} ms after a close, with {} bytes unacknowledged ({})",
+            id,
+            home.coordinator(),
+            route.coordinator(),
+            sinceCloseMs(),
+            sender.bytesInFlight(),
+            home.connection == null ? "closed" : home.connection.transmission());
         home.abandon(sender.bytesInFlight(), pacer, now);
       }
       moveTo(route, downstream, false, now);

@@ -392,6 +392,14 @@ public final class PeerMesh implements Connection.Listener {
     return copies.inherits(device, view());
   }
 
+  /** Sends that peer a switch's whole report, ahead of all spare copies. */
+  public void sendAhead(String to, EpochReports reports, int device) {
+    Peer peer = peers.get(to);
+    if (peer != null) {
+      peer.replication.sendAhead(reports, reports.wholeContribution(device), Integer.MAX_VALUE);
+    }
+  }
+
   /** Holds back the spare copies of earlier epochs, until the next call. */
   public void copyOnlyFrom(long epoch) {
     copies.firstEpoch = epoch;

@@ -21,6 +21,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.frame.ReplicatedFrame;
 import org.highwater.wire.message.Gap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one peer spare copies of the frames in each epoch's {@link CopyQueue}. There is no queue,
@@ -32,8 +33,9 @@ import org.highwater.wire.message.Gap;
  * here, since a revision needs every earlier contributor, and restarts in turn would lose them all.
  * A node that ceases to be an aggregator hands its frames over in the same way.
  *
- * <p>Ahead of everything go the frames that a peer asks for. A report that is split between two
- * homes is whole nowhere, and on full links the copies of an old epoch never get their turn.
+ * <p>Ahead of everything go the frames that a peer asks for, or that its merge awaits. A report
+ * that is split between two homes is whole nowhere, and on full links the copies of an old epoch
+ * never get their turn.
  */
 final class Replication {
   /** Repairs are numbered as one more spare copy. */
@@ -138,12 +140,16 @@ final class Replication {
 
   /** Takes the peer's word that it lacks some frames of a switch whose seal it has. */
   void onGap(EpochReports reports, Gap gap) {
-    Contribution run = reports.contribution(gap.getDevice(), gap.getIncarnation());
+    sendAhead(reports, reports.contribution(gap.getDevice(), gap.getIncarnation()), gap.getBelow());
+  }
+
+  /** Sends a run's frames with lower sequence numbers than this ahead of all copies, once. */
+  void sendAhead(EpochReports reports, @Nullable Contribution run, int belowSequence) {
     Cursor cursor = cursors.computeIfAbsent(reports, unused -> new Cursor());
     if (run != null && !run.isDamaged() && !cursor.askedFor.get(run.index())) {
       cursor.askedFor.set(run.index());
       run.frames().stream()
-          .filter(frame -> FrameHead.read(frame.message()).sequence() < gap.getBelow())
+          .filter(frame -> FrameHead.read(frame.message()).sequence() < belowSequence)
           .forEach(cursor.wanted::add);
     }
   }

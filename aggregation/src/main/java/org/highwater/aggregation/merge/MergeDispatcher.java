@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
@@ -326,6 +327,13 @@ public final class MergeDispatcher {
                     request.hasAwaited()
                         && among.contains(request.getInitiator())
                         && among.containsAll(request.getParticipantsList()));
+  }
+
+  /** That of a standing merge of the epoch which needs no participant but these. */
+  public Optional<MergeRequest> standingRequest(long epoch, List<String> among) {
+    return requests(epoch)
+        .filter(request -> request.hasAwaited() && among.containsAll(request.getParticipantsList()))
+        .findFirst();
   }
 
   /** Whether a provisional merge of the epoch has come to its last steps here. */

@@ -105,6 +105,20 @@ final class FirstMergeTiming {
                     : leftMs - TimeBudget.SOLO_MERGE_MS);
   }
 
+  /**
+   * How long a standing merge waits for reports that are whole, but not at the participants that
+   * they were given to. The news of a spare copy can overtake that of the same report at its home.
+   * And a few {@link MovedReports} need a trip to get there, and another for the news of that.
+   */
+  int waitForMovedMs(long epoch, BitSet moved, BitSet awaited, Catalog catalog) {
+    boolean arePassedOn =
+        MovedReports.areFew(moved.cardinality(), catalog)
+            && moved.stream().allMatch(awaited::get)
+            && !mesh.areLinksPaced()
+            && sinceCloseMs(epoch) < budget.cutoffMs();
+    return TimeBudget.HEARTBEAT_MS + (arePassedOn ? budget.roundTripMs() : 0);
+  }
+
   /** Whether the seals have stopped coming, and the cutoff is still ahead. */
   boolean hasTimeForProvisionalMerge(long epoch, BitSet available) {
     long nowMs = mesh.time().nowMs();

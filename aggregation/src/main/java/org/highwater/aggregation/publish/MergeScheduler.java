@@ -47,7 +47,8 @@ import org.slf4j.LoggerFactory;
  * <p>The first merge is requested before the close, and <em>stands</em> at each participant until
  * that one's own expected switches are whole. So no message to or from this node lies between the
  * last seal and the answers. This node only watches: it releases the merge from waiting for a
- * switch that will not come in time, and withdraws it if it would lack a switch that does.
+ * switch that will not come in time, and withdraws it if it would lack a switch that does. A few
+ * {@link MovedReports} are brought to it instead.
  *
  * <p>On starved processors, a merge that goes on only at the cutoff is too slow for the deadline.
  * So while a small epoch waits for its last switches, one <em>provisional</em> merge makes answers
@@ -205,6 +206,7 @@ public final class MergeScheduler {
   private final ReportLocations locations;
   private final EpochWatermark watermark;
   private final FirstMergeTiming timing;
+  private final MovedReports movedReports;
   private final ExpectedSwitches expected;
   private final Function<String, BitSet> homes;
   private final SplittableRandom random;
@@ -246,6 +248,7 @@ public final class MergeScheduler {
     this.watermark = watermark;
     this.expected = expected;
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
+    movedReports = new MovedReports(host, mesh, locations, merges);
     this.homes = homes;
     this.random = random;
     this.metrics = metrics;
@@ -272,6 +275,7 @@ public final class MergeScheduler {
         .values()
         .forEach(state -> provisional(state).ifPresent(attempt -> end(state, attempt)));
     lastLargeEpoch = timing.isLarge(lastClosed) ? lastClosed : lastLargeEpoch;
+    movedReports.passOn(lastClosed, catalog);
     // A node that has ceased to be the first still sees its own merges through.
     epochs
         .subMap(lastClosed, true, lastClosed + 1, true)
@@ -649,10 +653,16 @@ public final class MergeScheduler {
     if (trigger != null) {
       needed.and(available);
     }
-    boolean isDelivered = trigger == null || includes(attempt.shares.delivered(), needed);
+    BitSet moved = new BitSet();
+    if (trigger != null) {
+      moved.or(needed);
+      moved.andNot(attempt.shares.delivered());
+    }
+    boolean isDelivered = moved.isEmpty();
     attempt.deliveredMs = isDelivered ? now : attempt.deliveredMs;
-    if (!isDelivered && now - attempt.deliveredMs < TimeBudget.HEARTBEAT_MS) {
-      // The news of a spare copy can overtake that of the same report at its home.
+    if (!isDelivered
+        && now - attempt.deliveredMs
+            < timing.waitForMovedMs(epoch, moved, attempt.awaited, catalog)) {
       return;
     }
     // A switch that had no home at the request is in no share, though its report may be whole.
@@ -662,7 +672,13 @@ public final class MergeScheduler {
             && includes(attempt.awaited, needed)
             && (trigger != null || asksTheRightQueries(epoch, attempt, catalog));
     if (!suits || (trigger != null && prepared(state, available) != null)) {
-      LOG.debug("Withdrew the merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
+      LOG.debug(
+          "Withdrew the merge of epoch {} at {} ms: {} switches moved, {} awaited of {} needed",
+          epoch,
+          sinceCloseMs(epoch),
+          moved.cardinality(),
+          attempt.awaited.cardinality(),
+          needed.cardinality());
       end(state, attempt);
     } else if (trigger != null) {
       release(epoch, attempt, trigger, now);

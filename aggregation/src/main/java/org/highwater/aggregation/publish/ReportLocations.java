@@ -32,6 +32,11 @@ public final class ReportLocations {
   /** About 20 kB. */
   private static final int GAPS_PER_HOLDING = 1_000;
 
+  /** The ten minutes for which a waiting report holds its epoch. Each takes up to 131 kB. */
+  private static final int MAX_UNIONS = 120;
+
+  private record Union(List<String> coordinators, BitSet whole) {}
+
   private record Held(BitSet whole, BitSet own) {
     static Held of(Holding holding) {
       return new Held(SwitchSets.read(holding.getWhole()), SwitchSets.read(holding.getOwn()));
@@ -56,6 +61,12 @@ public final class ReportLocations {
    * By epoch and coordinator, for the newest two, which are asked about at every tick of a close.
    */
   private final NavigableMap<Long, Map<String, BitSet>> wholeAsRead = new TreeMap<>();
+
+  /**
+   * By older epoch, what was last asked for. Every unfinished epoch is asked about at every tick,
+   * and its holdings seldom change.
+   */
+  private final NavigableMap<Long, Union> unions = new TreeMap<>();
 
   /** By epoch, the version of this node's holding that the peers were last sent. */
   private final Map<Long, Integer> announced = new TreeMap<>();
@@ -151,17 +162,20 @@ public final class ReportLocations {
     epochs.computeIfAbsent(holding.getEpoch(), epoch -> new HashMap<>()).put(coordinator, holding);
     wholeAsRead.computeIfAbsent(holding.getEpoch(), _ -> new HashMap<>()).remove(coordinator);
     wholeAsRead.headMap(wholeAsRead.lastKey() - 1).clear();
+    unions.remove(holding.getEpoch());
   }
 
   /** That coordinator has restarted, and holds nothing. */
   public void forget(String coordinator) {
     epochs.values().forEach(byCoordinator -> byCoordinator.remove(coordinator));
     wholeAsRead.values().forEach(byCoordinator -> byCoordinator.remove(coordinator));
+    unions.clear();
   }
 
   public void forgetBefore(long epoch) {
     epochs.headMap(epoch).clear();
     wholeAsRead.headMap(epoch).clear();
+    unions.headMap(epoch).clear();
   }
 
   /** The epochs that some coordinator has told of, in order. Not a copy. */
@@ -169,8 +183,23 @@ public final class ReportLocations {
     return epochs.keySet();
   }
 
-  /** The switches that at least one of these coordinators has whole. */
+  /** A new set of the switches that at least one of these coordinators has whole. */
   public BitSet whole(long epoch, List<String> coordinators) {
+    if (wholeAsRead.containsKey(epoch)) {
+      return readWhole(epoch, coordinators);
+    }
+    Union union = unions.get(epoch);
+    if (union == null || !union.coordinators().equals(coordinators)) {
+      union = new Union(List.copyOf(coordinators), readWhole(epoch, coordinators));
+      unions.put(epoch, union);
+      if (unions.size() > MAX_UNIONS) {
+        unions.pollFirstEntry();
+      }
+    }
+    return (BitSet) union.whole().clone();
+  }
+
+  private BitSet readWhole(long epoch, List<String> coordinators) {
     BitSet whole = new BitSet();
     Map<String, BitSet> read = wholeAsRead.getOrDefault(epoch, new HashMap<>());
     for (String each : coordinators) {

@@ -1,0 +1,19 @@
+# A switch that moves in the close
+
+## The problem
+
+A standing merge gives each switch to the aggregator that is its home 400 ms before the close. If the report then came to another, the merge was withdrawn and requested again, and every participant declared and sketched a second time.
+Among [20,000 switches](many-sites.md#where-the-time-goes), one to three moved in most closes, and that cost about 300 ms.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| The initiator gives the switch to its new home | That participant has declared and sketched already, so it needs a second round. The old home must also promise not to count the switch, which takes a round trip. Not built. |
+| A participant of its own for late switches | Every assembler and reducer would wait for it, or learn that it is empty. The old home must make the same promise. Not built. |
+| Rely on the spare copy that a newcomer gets anyway | It queues behind the whole epoch's copies, which begin at 885 ms, and the initiator waited only 40 ms for it. |
+| **The new home sends the report to the participant that awaits it** | Built, as `MovedReports`. The shares never change, so nothing new stands between a report and being counted once. It costs one trip, usually inside a site, and no new kind of message. |
+
+The report goes ahead of all spare copies, as the frames do that a peer asks for. The initiator allows it one round trip more, and then withdraws the merge as before. It allows nothing after the cutoff, on paced links, or if over 0.5% of the fleet has moved, since the old home is then in trouble.
+
+`MovedReportsTest` counts one merge with this, and two without.
