@@ -33,3 +33,25 @@ With rules for hosts and for /20s, a flood on one host [discarded the /20](bugs/
 | **Hold the prefix for approval, for its alert's whole life, if a part of it fired no later** | Chosen. It errs towards dropping less, and a person can overrule it. |
 
 As first built, that left a prefix's route standing if its alert came first, or began one epoch sooner. [A-1203](bugs/A-1203-prefix-fires-before-its-host.md) has the options for that, and [A-1303](bugs/A-1303-window-drops-a-prefix-for-its-host.md) those for windows. A `mitigate` that restarts after the host's alert has ended no longer knows of it.
+
+## One rule for waiting
+
+Three fixes had each lengthened a rule's wait for one more case, and [four more were found](bugs/A-1304-prefix-does-not-outwait-every-part.md). The wait now belongs to a key. A prefix waits for the window and the wait of every rule of its owner that can list a part of it, and only the epochs in which those rules were watching count.
+Each step of that goes to a longer prefix, so rules cannot wait for each other in a circle. A range is no special case, since its wider keys wait for its own longest ones.
+
+| option, weighed by reasoning | verdict |
+| --- | --- |
+| Count a range as a rule for its longest length | Its /16s would no longer wait for a rule on /20s. With one wait for each rule, one of the two always goes first wrongly. |
+| Wait for the quickest rule of each length, as before | That rule may have another filter or a higher threshold, and never list the host. |
+| Hold a prefix until the narrower rules have read its epoch | One stuck query would stop other routes' renewals, and `mitigate` would still take the host's alert for a later flood. |
+| Let every length of a range wait for the next | A /16 would wait for 16 windows. So a range's key waits only for a range's longest prefixes. |
+| **A wait and a first epoch for each key** | Chosen. `mitigate` and the saved state are unchanged. |
+
+| first route, in answers that list the key | before | now |
+| --- | --- | --- |
+| a host, by `dst_ip/16..32 OVER 1m` | 13 | 1 |
+| a wider key of that range | 13 | 13 |
+| a /24 of another rule, beside that range | 1 | 25 |
+| a /24, beside hosts both with and without `OVER 1m` | 2 | 13 |
+
+The last two rows are the cost. An owner who wants a quick route for spread floods must give the rules for hosts no long window or `--for`.

@@ -18,8 +18,8 @@ Without windows the waits are as before.
 
 ## What it costs
 
-Beside hosts `OVER 1m`, a spread flood's route comes with its 13th answer, and no longer its second. Each further length with a window adds that window. A rule for hosts without a window avoids this.
-Only the quickest rule for hosts is waited for, as in [A-1203](A-1203-prefix-fires-before-its-host.md). If only a slower one fires, the prefix's route stands until then.
+Beside hosts `OVER 1m`, a spread flood's route comes with its 13th answer, and no longer its second. Each further length with a window adds that window.
+Only the quickest rule for hosts was waited for, until [A-1304](A-1304-prefix-does-not-outwait-every-part.md).
 
 | option, weighed by reasoning | verdict |
 | --- | --- |

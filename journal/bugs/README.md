@@ -571,6 +571,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-1301](A-1301-range-with-a-window-drops-a-prefix.md). With a window, a range of prefixes dropped a /16 for a flood on one host
 - [A-1302](A-1302-range-never-fires-past-retention.md). A rule on a range of prefixes never fired if its `--for` was longer than answers are kept
 - [A-1303](A-1303-window-drops-a-prefix-for-its-host.md). With a window on the rule for hosts, a flood on one host dropped its prefix
+- [A-1304](A-1304-prefix-does-not-outwait-every-part.md). A prefix did not wait for every rule that could list its host
 - [A-883](A-883-needless-refusal-of-edits.md). Some edits under another owner's route rule got a needless 409
 - [A-991](A-991-second-flood-never-fires.md). A flood that followed a larger one never fired
 - [A-992](A-992-reroute-to-a-dying-router.md). A router that died just after a reroute raised a bystander

@@ -10,6 +10,6 @@ Somebody who had not written them checked that a flood on one host drops no pref
 | a host's alert that ends before its prefix's fires | **the prefix was announced** (A-1303) |
 
 The fixes of [A-1301](../bugs/A-1301-range-with-a-window-drops-a-prefix.md) and [A-1302](../bugs/A-1302-range-never-fires-past-retention.md) were read, and are right for a steady flood.
-Two limits were seen by reading, and not tested. A range counts as a rule for its shortest length, so `dst_ip/20` does not wait for `dst_ip/16..32`; the guide now says so. Waits follow a query's newest version, so an edit that shortens a window shortens them while the old version's last answers still come.
+Two limits were seen by reading, and not tested. A range counts as a rule for its shortest length, so `dst_ip/20` does not wait for `dst_ip/16..32`; the guide now says so. Waits follow a query's newest version, so an edit that shortens a window shortens them while the old version's last answers still come. Both became [A-1304](../bugs/A-1304-prefix-does-not-outwait-every-part.md).
 
 **Changed tests.** A-1301's test now publishes the same answers through a shared helper.

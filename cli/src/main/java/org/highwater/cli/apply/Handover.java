@@ -39,7 +39,7 @@ public final class Handover {
   public String add(JsonNode rule) {
     JsonNode saved = client.call(Request.post(RuleChanges.RULES, rule));
     long nextEpoch = saved.path("next_epoch").asLong();
-    long forEpochs = rule.path("for_epochs").asLong();
+    long forEpochs = saved.path("wait_epochs").asLong(rule.path("for_epochs").asLong());
     long fullEpoch = fromEpoch + query.windowEpochs() - 1;
     watchedEpoch = Math.max(watchedEpoch, Math.max(fromEpoch, nextEpoch) + forEpochs);
     raisedEpoch = Math.max(raisedEpoch, Math.max(fullEpoch, nextEpoch) + forEpochs);

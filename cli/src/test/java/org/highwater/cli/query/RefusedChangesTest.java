@@ -147,6 +147,17 @@ class RefusedChangesTest {
         .isGreaterThan(Duration.ofSeconds(1));
   }
 
+  @Test
+  void aRuleForRoutesStaysWhileItsSuccessorWaitsForNarrowerRules() throws IOException {
+    describeRule("'for_epochs': 1");
+    replies.put("POST /v1/alerts/rules", "{'next_epoch': 10, 'wait_epochs': 100}");
+    replies.put("GET /v1/status", "{'time_ms': %d}".formatted(Epochs.startMs(110) - 1_000));
+    long startNanos = System.nanoTime();
+    assertThat(apply("dst_ip/24", "floods", false)).isZero();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
   private void describeRule(String fields) {
     replies.compute(
         "GET /v1/alerts/rules", (request, rules) -> rules.replace("'state'", fields + ", 'state'"));

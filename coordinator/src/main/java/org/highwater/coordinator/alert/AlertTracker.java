@@ -14,6 +14,8 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.highwater.coordinator.route.RouteWaits;
+import org.highwater.coordinator.route.RouteWaits.Wait;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
@@ -67,6 +69,7 @@ final class AlertTracker {
   private final AlertRule rule;
   private final Query query;
   private final AlertKeys keys;
+  private final RouteWaits waits;
   private final Evidence evidence;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
   private final List<EndedIncident> ended;
@@ -74,7 +77,8 @@ final class AlertTracker {
   private long nextEpoch;
   private boolean finished;
 
-  AlertTracker(AlertRule rule, Query query, AlertProgress from, Evidence evidence) {
+  AlertTracker(AlertRule rule, Query query, AlertProgress from, Evidence evidence, RouteWaits waits) {
+    this.waits = waits;
     this.evidence = evidence;
     this.rule = rule;
     this.query = query;
@@ -163,7 +167,7 @@ final class AlertTracker {
   Optional<Alert> accept(Notices.Notice notice) {
     Condition condition = new Condition(Kind.KEY, keys.of(notice.keyParts()));
     if (!rule.getOnKeys()
-        || rule.getForEpochs() > 1
+        || !waitOf(condition.key()).isOver(notice.epoch(), notice.epoch())
         || notice.epoch() < nextEpoch
         || tracks.containsKey(condition)
         || room() <= 0) {
@@ -192,35 +196,40 @@ final class AlertTracker {
    * answers show the run of a key that had no room, so it loses nothing by that.
    */
   private void giveRoomToLastingKeys(Answer answer) {
-    if (!rule.getOnKeys() || rule.getForEpochs() <= 1) {
+    int longestWait = waits.longestOf(rule).epochs();
+    if (!rule.getOnKeys() || longestWait <= 1) {
       return;
     }
     Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
     Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
-    long since = answer.epoch() - rule.getForEpochs() + 1;
+    long earliest = answer.epoch() - longestWait + 1;
     // A range's key may have a longer run than its own, which the answers show while they are kept.
     boolean goesByAnswers =
-        query.isRange() && !lasting.isEmpty() && evidence.latestFinal(since) != null;
+        query.isRange() && !lasting.isEmpty() && evidence.latestFinal(earliest) != null;
     tracks
         .values()
         .removeIf(isWaiting.and(track -> goesByAnswers || !lasting.contains(track.getKey())));
     lasting.removeIf(key -> tracks.containsKey(new Condition(Kind.KEY, key)));
     List<AlertTrack> yielding =
         tracks.values().stream()
-            .filter(isWaiting.and(track -> !hasLasted(track.getSinceEpoch(), answer.epoch())))
+            .filter(isWaiting.and(track -> !waitOf(track.getKey()).isOver(track.getSinceEpoch(), answer.epoch())))
             .sorted(Comparator.comparingLong(AlertTrack::getSinceEpoch))
             .collect(Collectors.toCollection(ArrayList::new));
     long places = Math.max(0, room() + yielding.size());
-    for (long epoch = since; epoch < answer.epoch() && places > 0 && !lasting.isEmpty(); epoch++) {
+    Map<String, Long> starts = new LinkedHashMap<>();
+    lasting.forEach(key -> starts.put(key, answer.epoch() - waitOf(key).epochs() + 1));
+    long first = starts.values().stream().min(Long::compare).orElse(answer.epoch());
+    for (long epoch = first; epoch < answer.epoch() && places > 0 && !starts.isEmpty(); epoch++) {
+      long at = epoch;
       Set<String> earlier = alarmingKeys(evidence.latestFinal(epoch));
-      lasting.removeIf(
-          query.isRange() ? continuing(earlier).negate() : key -> !earlier.contains(key));
+      Predicate<String> goesOn = query.isRange() ? continuing(earlier) : earlier::contains;
+      starts.entrySet().removeIf(run -> run.getValue() <= at && !goesOn.test(run.getKey()));
     }
-    for (String key : lasting.stream().limit(places).toList()) {
+    for (Map.Entry<String, Long> run : starts.entrySet().stream().limit(places).toList()) {
       if (room() <= 0) {
         tracks.remove(Condition.of(yielding.removeLast()));
       }
-      AlertTrack track = AlertTrack.newBuilder().setKey(key).setSinceEpoch(since).build();
+      AlertTrack track = AlertTrack.newBuilder().setKey(run.getKey()).setSinceEpoch(run.getValue()).build();
       tracks.put(Condition.of(track), track);
     }
   }
@@ -285,20 +294,21 @@ final class AlertTracker {
               if (isSurelyFiring(before)) {
                 return;
               }
+              Wait wait = waitOf(condition.key());
               long since = answer.epoch();
               long until = answer.epoch();
-              while (!hasLasted(since, until)
+              while (!wait.isOver(since, until)
                   && keysAt.apply(since - 1).contains(condition.key())) {
                 since--;
               }
               since = since == nextEpoch ? startOfRun(before, since) : since;
-              while (!hasLasted(since, until)
+              while (!wait.isOver(since, until)
                   && keysAt.apply(until + 1).contains(condition.key())) {
                 until++;
               }
-              if (hasLasted(since, until)) {
+              if (wait.isOver(since, until)) {
                 resolveIfInDoubt(before, until, news);
-                tracks.put(condition, seen.setSinceEpoch(since).setFiring(true).build());
+                tracks.put(condition, seen.setSinceEpoch(wait.startOf(since)).setFiring(true).build());
                 news.add(new Alert(rule, query, tracks.get(condition), true, until));
               }
             });
@@ -340,17 +350,18 @@ final class AlertTracker {
             tracks.put(condition, before.toBuilder().setAbsentEpochs((int) absentEpochs).build());
             return;
           }
+          Wait wait = waitOf(condition.key());
           long since = revision.epoch();
           long until = revision.epoch();
-          while (!hasLasted(since, until) && keysAt.apply(since - 1).contains(condition.key())) {
+          while (!wait.isOver(since, until) && since > wait.fromEpoch() && keysAt.apply(since - 1).contains(condition.key())) {
             since--;
           }
-          while (!hasLasted(since, until)
+          while (!wait.isOver(since, until)
               && until + 1 < nextEpoch
               && keysAt.apply(until + 1).contains(condition.key())) {
             until++;
           }
-          AlertTrack track = seen.setSinceEpoch(since).setFiring(hasLasted(since, until)).build();
+          AlertTrack track = seen.setSinceEpoch(wait.startOf(since)).setFiring(wait.isOver(since, until)).build();
           if (track.getFiring() || until + 1 == nextEpoch) {
             tracks.put(condition, track);
           }
@@ -388,13 +399,14 @@ final class AlertTracker {
     // The answers still show the alerts that there was no room to remember.
     long forgottenThrough =
         ended.size() < MAX_ENDED ? Long.MIN_VALUE : ended.getFirst().getResolvedEpoch();
-    long reach = (long) rule.getHoldDownEpochs() + rule.getForEpochs() - 1;
+    int forEpochs = waitOf(key).epochs();
+    long reach = (long) rule.getHoldDownEpochs() + forEpochs - 1;
     long from = epoch - Math.min(reach, RevisionFollower.REVISED_EPOCHS);
     int run = 0;
-    for (long other = from; other <= forgottenThrough && run < rule.getForEpochs(); other++) {
+    for (long other = from; other <= forgottenThrough && run < forEpochs; other++) {
       run = other != epoch && keysAt.apply(other).contains(key) ? run + 1 : 0;
     }
-    return run >= rule.getForEpochs();
+    return run >= forEpochs;
   }
 
   private boolean joinEndedAlert(String key, long epoch) {
@@ -429,8 +441,8 @@ final class AlertTracker {
     return all;
   }
 
-  private boolean hasLasted(long sinceEpoch, long epoch) {
-    return epoch - sinceEpoch + 1 >= rule.getForEpochs();
+  private Wait waitOf(String key) {
+    return waits.of(rule, key);
   }
 
   /**
@@ -506,8 +518,9 @@ final class AlertTracker {
   private void present(Condition condition, AlertTrack.Builder seen, long epoch, List<Alert> news) {
     AlertTrack before = tracks.get(condition);
     boolean wasFiring = isSurelyFiring(before);
-    long sinceEpoch = startOfRun(before, epoch);
-    if (before != null && before.getInDoubt() && !hasLasted(sinceEpoch, epoch)) {
+    Wait wait = waitOf(condition.key());
+    long sinceEpoch = wasFiring ? startOfRun(before, epoch) : wait.startOf(startOfRun(before, epoch));
+    if (before != null && before.getInDoubt() && !wait.isOver(sinceEpoch, epoch)) {
       // To resolve it now would withdraw the route of an attack that may never have stopped.
       tracks.put(
           condition, before.toBuilder().setRelistedEpoch(sinceEpoch).clearUnknownEpochs().build());
@@ -518,7 +531,7 @@ final class AlertTracker {
       seen.setQueryName(before.getQueryName());
     }
     AlertTrack track =
-        seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || hasLasted(sinceEpoch, epoch)).build();
+        seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || wait.isOver(sinceEpoch, epoch)).build();
     tracks.put(condition, track);
     if (track.getFiring() && !wasFiring) {
       news.add(new Alert(rule, query, track, true, epoch));

@@ -4,15 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.highwater.core.query.Field;
-import org.highwater.core.query.KeyPart;
-import org.highwater.core.query.Query;
+import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -55,8 +50,8 @@ final class LeaseDelivery extends DeliveryQueue {
   }
 
   @Override
-  void step(AlertDestination destination, List<AlertRule> saved, AnswerReader reader, long nowMs) {
-    List<AlertRule> rules = AlertState.announcesRoutes(destination) ? withHostsFirst(saved) : saved;
+  void step(AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
+    RouteWaits waits = RouteWaits.at(destination, state);
     if (attempt != null && attempt.isDone()) {
       WebhookClient.Result result = attempt.join();
       if (result.trouble().isEmpty()) {
@@ -72,7 +67,7 @@ final class LeaseDelivery extends DeliveryQueue {
       attempt = null;
     }
     if (attempt == null) {
-      gather(destination, rules, reader, nowMs);
+      gather(destination, rules, waits, reader, nowMs);
       repeats = AlertState.announcesRoutes(destination) ? List.of() : dueRepeats(nowMs);
       if (batch.isEmpty() && repeats.isEmpty()) {
         succeeded(nowMs);
@@ -81,52 +76,7 @@ final class LeaseDelivery extends DeliveryQueue {
         var unused = attempt.thenRun(wake);
       }
     }
-    lookAhead(rules, reader);
-  }
-
-  /**
-   * A flood on one host also fires the rules for the prefixes around it, and {@code mitigate} holds
-   * their routes back only once it has the host's alert. The host may be listed only when its flood
-   * has filled a window. So a rule outwaits its owner's quickest rule for each longer prefix by
-   * that rule's window, and a range of prefixes waits an epoch longer than its own window.
-   */
-  private List<AlertRule> withHostsFirst(List<AlertRule> rules) {
-    Map<String, NavigableMap<Integer, List<AlertRule>>> byOwnerAndLength = new HashMap<>();
-    for (AlertRule rule : rules) {
-      destinationOf(rule)
-          .map(part -> part.shortest(false) + part.shortest(true))
-          .ifPresent(
-              length ->
-                  byOwnerAndLength
-                      .computeIfAbsent(rule.getOwner(), owner -> new TreeMap<>())
-                      .computeIfAbsent(length, first -> new ArrayList<>())
-                      .add(rule));
-    }
-    Map<Long, AlertRule> delayed = new HashMap<>();
-    for (NavigableMap<Integer, List<AlertRule>> byLength : byOwnerAndLength.values()) {
-      int leastEpochs = 0;
-      for (List<AlertRule> alike : byLength.reversed().values()) {
-        int quickest = Integer.MAX_VALUE;
-        for (AlertRule rule : alike) {
-          Query query = state.queries().find(rule.getQuery()).orElseThrow().newest().query();
-          int pastWindow = query.isRange() ? query.windowEpochs() + 1 : 0;
-          int epochs = Math.max(Math.max(leastEpochs, pastWindow), rule.getForEpochs());
-          delayed.put(rule.getNumber(), rule.toBuilder().setForEpochs(epochs).build());
-          quickest = (int) Math.min(quickest, (long) epochs + query.windowEpochs());
-        }
-        leastEpochs = quickest;
-      }
-    }
-    return rules.stream().map(rule -> delayed.getOrDefault(rule.getNumber(), rule)).toList();
-  }
-
-  /** The part of its key that is a destination, if the rule can still raise keys. */
-  private Optional<KeyPart> destinationOf(AlertRule rule) {
-    return state.queries().find(rule.getQuery()).stream()
-        .filter(stored -> stored.isStanding() && AlertState.isStanding(rule) && rule.getOnKeys())
-        .flatMap(stored -> stored.newest().query().key().stream())
-        .filter(part -> part.field() == Field.DST_IP && !part.isLabel())
-        .findFirst();
+    lookAhead(rules, waits, reader);
   }
 
   private List<Alert> dueRepeats(long nowMs) {
@@ -135,7 +85,7 @@ final class LeaseDelivery extends DeliveryQueue {
     return resolved.due(nowMs, BATCH_ALERTS - news.size());
   }
 
-  private void lookAhead(List<AlertRule> rules, AnswerReader reader) {
+  private void lookAhead(List<AlertRule> rules, RouteWaits waits, AnswerReader reader) {
     firingNow.clear();
     if (!isFailing()) {
       lookAheads.clear();
@@ -145,13 +95,13 @@ final class LeaseDelivery extends DeliveryQueue {
       RuleOutbox ahead =
           lookAheads.computeIfAbsent(
               rule.getNumber(), number -> new RuleOutbox(state, skipped -> {}));
-      firingNow.put(rule.getNumber(), ahead.skim(rule, reader));
+      firingNow.put(rule.getNumber(), ahead.skim(rule, waits, reader));
     }
   }
 
   /** Fills the batch, beginning after the last rule that was served. */
   private void gather(
-      AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
+      AlertDestination destination, List<AlertRule> rules, RouteWaits waits, AnswerReader reader, long nowMs) {
     Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
     outboxes.keySet().retainAll(numbers);
     lookAheads.keySet().retainAll(numbers);
@@ -168,7 +118,7 @@ final class LeaseDelivery extends DeliveryQueue {
         return;
       }
       lastRuleOfBatch = room > 0 ? rule.getNumber() : lastRuleOfBatch;
-      outbox.readLeases(rule, Destination.of(destination), reader, nowMs);
+      outbox.readLeases(rule, Destination.of(destination), waits, reader, nowMs);
       if (outbox.alerts().isEmpty()) {
         outbox.accepted();
       } else if (room > 0) {

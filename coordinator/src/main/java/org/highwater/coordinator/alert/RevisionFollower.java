@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
@@ -79,9 +80,9 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
    * @param lastEpoch of the rule or of its query, whichever ends first
    */
   RevisionFollower(
-      AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored) {
+      AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored, RouteWaits waits) {
     this.rule = rule;
-    this.tracker = new AlertTracker(rule, query, from, this);
+    this.tracker = new AlertTracker(rule, query, from, this, waits);
     this.stored = stored;
     this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;

@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
+import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -151,7 +152,7 @@ final class RuleOutbox {
    */
   RaisedAlerts readEvents(AlertRule rule, AnswerReader reader, int room) {
     afterAlerts = withFormerClustersInDoubt(delivered(rule), rule);
-    read(rule, reader, room);
+    read(rule, RouteWaits.AS_ASKED, reader, room);
     AlertProgress after = requireNonNull(afterAlerts);
     RaisedAlerts.Builder raised =
         RaisedAlerts.newBuilder()
@@ -187,17 +188,17 @@ final class RuleOutbox {
   }
 
   /** Reads on and sends nothing, and returns what is firing by then. */
-  List<AlertTrack> skim(AlertRule rule, AnswerReader reader) {
+  List<AlertTrack> skim(AlertRule rule, RouteWaits waits, AnswerReader reader) {
     if (!isIdle(rule, reader)) {
-      read(rule, reader, Integer.MAX_VALUE);
+      read(rule, waits, reader, Integer.MAX_VALUE);
       accepted();
     }
     return delivered(rule).getTracksList().stream().filter(AlertTrack::getFiring).toList();
   }
 
   /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
-  void readLeases(AlertRule rule, Destination to, AnswerReader reader, long nowMs) {
-    RevisionFollower follower = read(rule, reader, Integer.MAX_VALUE);
+  void readLeases(AlertRule rule, Destination to, RouteWaits waits, AnswerReader reader, long nowMs) {
+    RevisionFollower follower = read(rule, waits, reader, Integer.MAX_VALUE);
     if (follower != null && afterAlerts != null) {
       long present = Epochs.at(nowMs);
       boolean hasReadAll = afterAlerts.getPosition() >= reader.lastPosition();
@@ -341,7 +342,7 @@ final class RuleOutbox {
   }
 
   /** Null if there is nothing more to follow. */
-  private @Nullable RevisionFollower read(AlertRule rule, AnswerReader reader, int room) {
+  private @Nullable RevisionFollower read(AlertRule rule, RouteWaits waits, AnswerReader reader, int room) {
     AlertProgress from = afterAlerts == null ? delivered(rule) : afterAlerts;
     if (from.getFinished()) {
       return null;
@@ -372,7 +373,7 @@ final class RuleOutbox {
             stored.through(
                 reader,
                 rule.getQuery(),
-                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)));
+                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)), waits);
     long firstEpoch = planned.map(PlannedQuery::firstEpoch).orElse(0L);
     if (follower.nextEpoch() < firstEpoch) {
       // The query was pending when the rule was added, and has been postponed since.

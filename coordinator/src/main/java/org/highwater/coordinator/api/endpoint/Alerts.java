@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.coordinator.alert.Payloads;
 import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
@@ -105,7 +106,13 @@ final class Alerts {
     rule.setAbsent(AbsentSwitches.getDefaultInstance());
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
-    return Reply.json(view(saved)).withStatus(201);
+    int waitEpochs =
+        backend.state().alerts().destination(saved.getDestination())
+            .map(to -> RouteWaits.at(to, backend.state()))
+            .orElse(RouteWaits.AS_ASKED)
+            .longestOf(saved)
+            .epochs();
+    return Reply.json(view(saved).put("wait_epochs", waitEpochs)).withStatus(201);
   }
 
   Reply removeRule(Call call) {
