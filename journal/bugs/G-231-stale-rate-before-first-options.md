@@ -13,3 +13,22 @@ On its very first start, a switch believes `sampling_rate` of a router that has 
 
 We tried waiting for every configured rate above 1, which covers that case if the options come within a minute. It makes every healthy router without options `missing` from its first minute's first answers, and 14 cases that expect earlier answers failed. So we dropped it.
 The marked test that demanded it is replaced by `aRestartedSwitchWaitsForTheOptionsOfARouterThatHasSentThemBefore`, which asks less: its switch has run before. Another test of `StatedFactsTest` states the limit.
+
+## Why no wait can remove it
+
+Take a switch on its first start, with `sampling_rate: 1000`, and any time T by which it promises an epoch's answer.
+
+1. A router samples 1 in 1,000, sends no options, and forwards 50,000 packets to an address. It exports 50.
+2. A router samples 1 in 100, first sends options and their template after T, and forwards 5,000. It exports 50.
+
+Their datagrams are the same up to T, so the switch does the same for both. The first is healthy and its fact is true, so it must contribute by T, with an interval around 50,000. That is wrong for the second.
+An interval that held both would have to hold every rate, and every answer of the first would be `degraded`.
+
+A longer wait only moves T. An epoch is final within 100 s, and a router may repeat its options every ten minutes or more. The minute that we tried would not have been sure to cover even the case above, at 75 s.
+
+## The operator is told
+
+The answers stand, since a revision only adds switches. When the router contradicts the setting, `BelievedRate` names the epochs that were reported since the router last confirmed it, or since the start, and says if earlier runs may be affected too.
+That is logged, is the switch's `problem` for the epochs that the change costs, and leaves `sampling_rate_refuted` among its events. It also covers a router whose options come too seldom to wait for.
+
+`StatedFactsTest.theEpochsThatRestedOnARefutedRateAreNamed` is the second history, and the test before it is the first.

@@ -3,8 +3,10 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
+import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +140,50 @@ class StatedFactsTest extends ScriptedRouter {
     stateRateAt(NEVER, 1_000, 20);
 
     assertThat(counted(2, VICTIM)).isEqualTo(50_000);
+  }
+
+  /** Until 75 s its datagrams are those of the router above, whose answers are right. */
+  @ParameterizedTest
+  @CsvSource({"-1, 1", "19050, 3"})
+  void theEpochsThatRestedOnARefutedRateAreNamed(long confirmedMs, long firstDoubtful) {
+    samplingRate = 1_000;
+    long refutedMs = confirmedMs == NEVER ? 75_050 : 200_050;
+    run(
+        (int) (refutedMs / 1_000) + 20,
+        ms -> {
+          if (ms == confirmedMs || ms == refutedMs) {
+            export(1, OPTIONS, about(149, 1).with(34, ms == confirmedMs ? 1_000 : 100));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+
+    long lastDoubtful =
+        LongStream.range(0, Epochs.at(refutedMs)).filter(collector::isComplete).max().orElseThrow();
+    assertThat(counted(lastDoubtful, VICTIM)).isEqualTo(50_000);
+    assertThat(collector.problem(lastDoubtful + 1))
+        .contains("wrongly in epochs %d to %d (".formatted(firstDoubtful, lastDoubtful))
+        .doesNotContain("earlier runs");
+    assertThat(counters.get(Counter.SAMPLING_RATE_REFUTED)).isOne();
+  }
+
+  @Test
+  void soAreEarlierRuns() {
+    samplingRate = 1_000;
+    stateRateAt(NEVER, 100, 30);
+
+    stateRateAt(12_050, 100, 40);
+
+    assertThat(collector.problem(2)).contains("may be scaled wrongly", "earlier runs, before");
+  }
+
+  @Test
+  void aRateThatIsRefutedBeforeAnyEpochRestsOnItRaisesNoDoubt() {
+    samplingRate = 1_000;
+
+    stateRateAt(1_050, 100, 30);
+
+    assertThat(counters.get(Counter.EXPORTER_RATE_CHANGES)).isOne();
+    assertThat(counters.get(Counter.SAMPLING_RATE_REFUTED)).isZero();
   }
 
   @Test

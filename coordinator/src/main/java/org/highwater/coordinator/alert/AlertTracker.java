@@ -77,7 +77,8 @@ final class AlertTracker {
   private long nextEpoch;
   private boolean finished;
 
-  AlertTracker(AlertRule rule, Query query, AlertProgress from, Evidence evidence, RouteWaits waits) {
+  AlertTracker(
+      AlertRule rule, Query query, AlertProgress from, Evidence evidence, RouteWaits waits) {
     this.waits = waits;
     this.evidence = evidence;
     this.rule = rule;
@@ -212,7 +213,9 @@ final class AlertTracker {
     lasting.removeIf(key -> tracks.containsKey(new Condition(Kind.KEY, key)));
     List<AlertTrack> yielding =
         tracks.values().stream()
-            .filter(isWaiting.and(track -> !waitOf(track.getKey()).isOver(track.getSinceEpoch(), answer.epoch())))
+            .filter(
+                isWaiting.and(
+                    track -> !waitOf(track.getKey()).isOver(track.getSinceEpoch(), answer.epoch())))
             .sorted(Comparator.comparingLong(AlertTrack::getSinceEpoch))
             .collect(Collectors.toCollection(ArrayList::new));
     long places = Math.max(0, room() + yielding.size());
@@ -229,7 +232,8 @@ final class AlertTracker {
       if (room() <= 0) {
         tracks.remove(Condition.of(yielding.removeLast()));
       }
-      AlertTrack track = AlertTrack.newBuilder().setKey(run.getKey()).setSinceEpoch(run.getValue()).build();
+      AlertTrack track =
+          AlertTrack.newBuilder().setKey(run.getKey()).setSinceEpoch(run.getValue()).build();
       tracks.put(Condition.of(track), track);
     }
   }
@@ -308,7 +312,8 @@ final class AlertTracker {
               }
               if (wait.isOver(since, until)) {
                 resolveIfInDoubt(before, until, news);
-                tracks.put(condition, seen.setSinceEpoch(wait.startOf(since)).setFiring(true).build());
+                tracks.put(
+                    condition, seen.setSinceEpoch(wait.startOf(since)).setFiring(true).build());
                 news.add(new Alert(rule, query, tracks.get(condition), true, until));
               }
             });
@@ -353,7 +358,9 @@ final class AlertTracker {
           Wait wait = waitOf(condition.key());
           long since = revision.epoch();
           long until = revision.epoch();
-          while (!wait.isOver(since, until) && since > wait.fromEpoch() && keysAt.apply(since - 1).contains(condition.key())) {
+          while (!wait.isOver(since, until)
+              && since > wait.fromEpoch()
+              && keysAt.apply(since - 1).contains(condition.key())) {
             since--;
           }
           while (!wait.isOver(since, until)
@@ -361,7 +368,8 @@ final class AlertTracker {
               && keysAt.apply(until + 1).contains(condition.key())) {
             until++;
           }
-          AlertTrack track = seen.setSinceEpoch(wait.startOf(since)).setFiring(wait.isOver(since, until)).build();
+          AlertTrack track =
+              seen.setSinceEpoch(wait.startOf(since)).setFiring(wait.isOver(since, until)).build();
           if (track.getFiring() || until + 1 == nextEpoch) {
             tracks.put(condition, track);
           }
@@ -519,7 +527,8 @@ final class AlertTracker {
     AlertTrack before = tracks.get(condition);
     boolean wasFiring = isSurelyFiring(before);
     Wait wait = waitOf(condition.key());
-    long sinceEpoch = wasFiring ? startOfRun(before, epoch) : wait.startOf(startOfRun(before, epoch));
+    long sinceEpoch =
+        wasFiring ? startOfRun(before, epoch) : wait.startOf(startOfRun(before, epoch));
     if (before != null && before.getInDoubt() && !wait.isOver(sinceEpoch, epoch)) {
       // To resolve it now would withdraw the route of an attack that may never have stopped.
       tracks.put(
@@ -531,7 +540,9 @@ final class AlertTracker {
       seen.setQueryName(before.getQueryName());
     }
     AlertTrack track =
-        seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || wait.isOver(sinceEpoch, epoch)).build();
+        seen.setSinceEpoch(sinceEpoch)
+            .setFiring(wasFiring || wait.isOver(sinceEpoch, epoch))
+            .build();
     tracks.put(condition, track);
     if (track.getFiring() && !wasFiring) {
       news.add(new Alert(rule, query, track, true, epoch));

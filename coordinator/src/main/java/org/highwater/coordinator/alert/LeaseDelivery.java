@@ -101,7 +101,11 @@ final class LeaseDelivery extends DeliveryQueue {
 
   /** Fills the batch, beginning after the last rule that was served. */
   private void gather(
-      AlertDestination destination, List<AlertRule> rules, RouteWaits waits, AnswerReader reader, long nowMs) {
+      AlertDestination destination,
+      List<AlertRule> rules,
+      RouteWaits waits,
+      AnswerReader reader,
+      long nowMs) {
     Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
     outboxes.keySet().retainAll(numbers);
     lookAheads.keySet().retainAll(numbers);

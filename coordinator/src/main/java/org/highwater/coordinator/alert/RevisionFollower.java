@@ -80,7 +80,12 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
    * @param lastEpoch of the rule or of its query, whichever ends first
    */
   RevisionFollower(
-      AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored, RouteWaits waits) {
+      AlertRule rule,
+      Query query,
+      AlertProgress from,
+      long lastEpoch,
+      Answers stored,
+      RouteWaits waits) {
     this.rule = rule;
     this.tracker = new AlertTracker(rule, query, from, this, waits);
     this.stored = stored;

@@ -197,7 +197,8 @@ final class RuleOutbox {
   }
 
   /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
-  void readLeases(AlertRule rule, Destination to, RouteWaits waits, AnswerReader reader, long nowMs) {
+  void readLeases(
+      AlertRule rule, Destination to, RouteWaits waits, AnswerReader reader, long nowMs) {
     RevisionFollower follower = read(rule, waits, reader, Integer.MAX_VALUE);
     if (follower != null && afterAlerts != null) {
       long present = Epochs.at(nowMs);
@@ -342,7 +343,8 @@ final class RuleOutbox {
   }
 
   /** Null if there is nothing more to follow. */
-  private @Nullable RevisionFollower read(AlertRule rule, RouteWaits waits, AnswerReader reader, int room) {
+  private @Nullable RevisionFollower read(
+      AlertRule rule, RouteWaits waits, AnswerReader reader, int room) {
     AlertProgress from = afterAlerts == null ? delivered(rule) : afterAlerts;
     if (from.getFinished()) {
       return null;
@@ -373,7 +375,8 @@ final class RuleOutbox {
             stored.through(
                 reader,
                 rule.getQuery(),
-                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)), waits);
+                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)),
+            waits);
     long firstEpoch = planned.map(PlannedQuery::firstEpoch).orElse(0L);
     if (follower.nextEpoch() < firstEpoch) {
       // The query was pending when the rule was added, and has been postponed since.

@@ -78,7 +78,11 @@ public final class RouteWaits {
     RouteWaits waits = new RouteWaits();
     for (AlertRule rule : state.alerts().rules()) {
       if (rule.getOnKeys() && rule.getDestination().equals(destination.getName())) {
-        state.queries().find(rule.getQuery()).flatMap(all -> watcher(rule, all)).ifPresent(waits::add);
+        state
+            .queries()
+            .find(rule.getQuery())
+            .flatMap(all -> watcher(rule, all))
+            .ifPresent(waits::add);
       }
     }
     return waits;
@@ -120,7 +124,9 @@ public final class RouteWaits {
     boolean v6 = address.contains(":");
     KeyPart part = watcher.part();
     return waitOf(
-        watcher, v6, part.isRange() ? Prefixes.parse(address).orElseThrow().length() : part.longest(v6));
+        watcher,
+        v6,
+        part.isRange() ? Prefixes.parse(address).orElseThrow().length() : part.longest(v6));
   }
 
   /** The wait of the rule's widest keys. */

@@ -49,10 +49,12 @@ class AlertTrackerTest {
           QUERY,
           AlertProgress.getDefaultInstance(),
           Long.MAX_VALUE,
-          new PublishedAnswers(epoch -> QUERY), RouteWaits.AS_ASKED);
+          new PublishedAnswers(epoch -> QUERY),
+          RouteWaits.AS_ASKED);
 
   private static AlertTracker tracker() {
-    return new AlertTracker(RULE, QUERY, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+    return new AlertTracker(
+        RULE, QUERY, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
   }
 
   private static Answer answer(long epoch, Status status, IntStream ports) {
@@ -197,7 +199,8 @@ class AlertTrackerTest {
           }
         };
     AlertTracker tracker =
-        new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), earlier, RouteWaits.AS_ASKED);
+        new AlertTracker(
+            RULE, range, AlertProgress.getDefaultInstance(), earlier, RouteWaits.AS_ASKED);
     for (String prefix : listed.split(" ", -1)) {
       answers.add(listing(prefix, answers.size()));
       tracker.accept(answers.getLast(), DeviceSet.EMPTY);
@@ -211,7 +214,8 @@ class AlertTrackerTest {
   void aKeyOfARangeFiresThoughTheStartOfItsRunIsNoLongerKept() {
     Query range = QueryText.parse("SELECT dst_ip/16..32 HAVING bytes > 1 WITHIN 10%");
     AlertTracker tracker =
-        new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+        new AlertTracker(
+            RULE, range, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
     tracker.accept(listing("10.0.0.0/19", 0), DeviceSet.EMPTY);
     tracker.accept(listing("10.0.0.0/19", 1), DeviceSet.EMPTY);
 
@@ -396,7 +400,8 @@ class AlertTrackerTest {
       int bits = epochs.get(epoch);
       IntStream ports = IntStream.range(0, 3).filter(port -> (bits >> port & 1) != 0);
       Answer answer = answer(epoch, Status.values()[bits / 8], ports);
-      rebuilt = new AlertTracker(RULE, QUERY, rebuilt.progress(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+      rebuilt =
+          new AlertTracker(RULE, QUERY, rebuilt.progress(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
       List<Alert> news = lasting.accept(answer, DeviceSet.EMPTY);
       assertThat(rebuilt.accept(answer, DeviceSet.EMPTY)).isEqualTo(news);
       news.forEach(alert -> ids.add(alert.id()));

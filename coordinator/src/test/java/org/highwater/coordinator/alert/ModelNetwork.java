@@ -87,7 +87,8 @@ final class ModelNetwork {
             ? AlertProgress.newBuilder().setNextEpoch(rule.getFirstEpoch()).build()
             : progress,
         rule.getLastEpoch(),
-        published, RouteWaits.AS_ASKED);
+        published,
+        RouteWaits.AS_ASKED);
   }
 
   /** Publishes an answer or a revision for each epoch, with these switches added. */

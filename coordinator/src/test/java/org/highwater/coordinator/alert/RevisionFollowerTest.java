@@ -176,7 +176,8 @@ class RevisionFollowerTest {
     AlertProgress progress = AlertProgress.newBuilder().setNextEpoch(100).build();
     for (long now = 100; now < 200; now++) {
       RevisionFollower leader =
-          new RevisionFollower(rule, ABSOLUTE, progress, Long.MAX_VALUE, published, RouteWaits.AS_ASKED);
+          new RevisionFollower(
+              rule, ABSOLUTE, progress, Long.MAX_VALUE, published, RouteWaits.AS_ASKED);
       assertThat(publish(leader, answer(now, 0, "", 100, 0))).isEmpty();
       if (now >= 118) {
         assertThat(publish(leader, answer(now - 18, 1, "0-1", 100, 0))).isEmpty();
@@ -218,7 +219,8 @@ class RevisionFollowerTest {
             ABSOLUTE,
             AlertProgress.newBuilder().setAwaited("0").build(),
             Long.MAX_VALUE,
-            published, RouteWaits.AS_ASKED);
+            published,
+            RouteWaits.AS_ASKED);
     assertThat(publish(follower, answer(0, 0, "0", 100, 200))).hasSize(1);
     for (int epoch = 1; epoch <= 3; epoch++) {
       publish(follower, answer(epoch, 0, "0", 100, 0));
@@ -319,7 +321,8 @@ class RevisionFollowerTest {
             ABSOLUTE,
             AlertProgress.newBuilder().setAwaited("0").build(),
             Long.MAX_VALUE,
-            published, RouteWaits.AS_ASKED);
+            published,
+            RouteWaits.AS_ASKED);
     List<Alert> news = new ArrayList<>();
     for (int epoch = 0; epoch < 9; epoch++) {
       news.addAll(

@@ -74,6 +74,9 @@ public final class Collector {
     known.get().entrySet().stream()
         .filter(each -> allows(each.getKey().sender()))
         .forEach(each -> exporters.remember(each.getKey(), each.getValue(), startMs));
+    if (!known.get().isEmpty()) {
+      router.believedRate.followsAnEarlierRun();
+    }
     drainedMs = startMs;
   }
 
@@ -240,6 +243,7 @@ public final class Collector {
       }
       doubt = doubt == null ? router.unmonitoredIngress() : doubt;
       if (doubt == null) {
+        router.believedRate.completed(epoch);
         return true;
       }
       if (drainedMs < Epochs.closeMs(epoch) + doubt.patienceMs()) {

@@ -471,9 +471,12 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  public void rateChanged(int before, int after) {
+  public void rateChanged(int before, long confirmedMs, int after) {
     // Records without a usable rate have spoilt their epochs already.
     if (rateOf(before) > 0 && rateOf(before) != rateOf(after)) {
+      if (rateOf(before) == settings.samplingRate()) {
+        router.believedRate.refuted(id, confirmedMs, arrival.latestMs());
+      }
       router.rateChangedMs = arrival.latestMs();
       spoil(Counter.EXPORTER_RATE_CHANGES);
     }

@@ -26,6 +26,7 @@ final class Router {
   final EdgePorts edgePorts;
   final WatchedProbes watchedProbes;
   final DeclaredLosses declaredLosses;
+  final BelievedRate believedRate;
 
   /** Null unless the router is stated or proven to repeat its flows' starts. */
   @Nullable RepeatedStarts repeatedStarts;
@@ -55,6 +56,7 @@ final class Router {
     this.counters = counters;
     delay = new ExportDelay(settings);
     declaredLosses = new DeclaredLosses(this);
+    believedRate = new BelievedRate(this, startMs);
     edgePorts = new EdgePorts(settings.edges());
     epochs =
         new OpenEpochs(Epochs.at(startMs - delay.ms()), Epochs.at(startMs), settings.bufferBytes());

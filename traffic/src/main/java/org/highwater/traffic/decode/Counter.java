@@ -136,6 +136,8 @@ public enum Counter {
   EXPORTER_CLOCK_WRONG,
   /** Options, or a NetFlow v5 header, state another sampling rate. */
   EXPORTER_RATE_CHANGES,
+  /** The router contradicted sampling_rate after epochs had been reported on its word. */
+  SAMPLING_RATE_REFUTED,
   /** An epoch whose sampling rate was not stated again in time. */
   EXPORTER_RATE_UNCONFIRMED,
   /** The switch's own clock was stepped by over 250 ms. */

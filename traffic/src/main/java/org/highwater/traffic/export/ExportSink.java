@@ -115,8 +115,12 @@ public interface ExportSink {
   /** The exporter says that it has a sampler with this rate, which may not have picked anything. */
   default void samples(int samplingRate) {}
 
-  /** Records that were given with the first rate may have been sampled at the second. */
-  default void rateChanged(int before, int after) {}
+  /**
+   * Records that were given with the first rate may have been sampled at the second.
+   *
+   * @param confirmedMs when the exporter last stated the first, or 0 if it never has
+   */
+  default void rateChanged(int before, long confirmedMs, int after) {}
 
   /**
    * Whether a fact may be relied on. It is asked only where the next record's count rests on it.

@@ -96,7 +96,8 @@ final class NetflowV5Stream implements ExportStream {
       sink.sampledPeriodically();
     }
     if (rate != lastRate) {
-      sink.rateChanged(lastRate, rate);
+      sink.rateChanged(
+          lastRate, lastRate == ExportSink.UNSTATED_RATE ? 0 : sink.earliestArrivalMs(), rate);
       lastRate = rate;
     }
     for (int at = HEADER_BYTES;

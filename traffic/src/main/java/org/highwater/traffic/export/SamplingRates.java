@@ -409,11 +409,11 @@ final class SamplingRates {
       // Until now this scope's records fell back on a wider one.
       for (Statement wider : fallbacks) {
         if (wider.rate != rate) {
-          sink.rateChanged(wider.rate, rate);
+          sink.rateChanged(wider.rate, wider.statedMs, rate);
         }
       }
       if (router.usedUnstatedRate) {
-        sink.rateChanged(UNSTATED_RATE, rate);
+        sink.rateChanged(UNSTATED_RATE, 0, rate);
       }
       if (statements.size() >= MAX_SCOPES) {
         if (agreement != null) {
@@ -424,7 +424,7 @@ final class SamplingRates {
       statement = new Statement();
       statements.put(scope, statement);
     } else if (statement.rate != rate) {
-      sink.rateChanged(statement.rate, rate);
+      sink.rateChanged(statement.rate, statement.statedMs, rate);
     }
     long intervalMs = sink.earliestArrivalMs() - statement.statedMs;
     if (statement.rate != UNSTATED_RATE && intervalMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {

@@ -35,6 +35,12 @@ public final class LossLog {
     }
   }
 
+  /** Notes news that will not be repeated, even within the cause's quiet minute. */
+  public void noteAtOnce(Counter why, long nowMs, String text) {
+    loggedMs.remove(why);
+    note(why, nowMs, () -> text);
+  }
+
   /** Notes samples that the certificate does not allow, with the command that would allow them. */
   public void noteSamplingNotAllowed(@Nullable Object about, int rate, long nowMs) {
     note(

@@ -2,7 +2,6 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.coordinator.alert.Payloads;
 import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
@@ -13,6 +12,7 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.RouteRules;
+import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AbsentSwitches;
@@ -107,7 +107,10 @@ final class Alerts {
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     int waitEpochs =
-        backend.state().alerts().destination(saved.getDestination())
+        backend
+            .state()
+            .alerts()
+            .destination(saved.getDestination())
             .map(to -> RouteWaits.at(to, backend.state()))
             .orElse(RouteWaits.AS_ASKED)
             .longestOf(saved)
