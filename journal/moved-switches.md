@@ -17,3 +17,16 @@ Among [20,000 switches](many-sites.md#where-the-time-goes), one to three moved i
 The report goes ahead of all spare copies, as the frames do that a peer asks for. The initiator allows it one round trip more, and then withdraws the merge as before. It allows nothing after the cutoff, on paced links, or if over 0.5% of the fleet has moved, since the old home is then in trouble.
 
 `MovedReportsTest` counts one merge with this, and two without.
+
+## A switch that leaves a healthy home
+
+We had guessed that one lost packet makes a switch leave. In the simulation it does not: the seal comes 200 ms late, the home answers 350 ms after that, and the switch waits for 750.
+Two losses in a row do. The seal is then at the home after 600 ms, but its acknowledgement would follow at 950. The switch left at 750, sent its whole epoch again, and had to come back later.
+
+A home now acknowledges at once a seal that comes over 200 ms after the close. In a calm fleet that is a few dozen messages an epoch, and in a storm one for each switch.
+More patience at the switch was the alternative, and would have delayed every real failover. `SwitchLinksTest` has both cases.
+
+## The question for many machines
+
+With these two changes, and the rule for large epochs that [was not run](many-sites.md#what-the-runs-changed), are 20,000 switches on time through a site's loss and return, and what is their calm wait?
+Fifteen coordinators with 2,000 queries need about 120 cores, and the lost packets are those of a real network. Four cores could not even carry 400 of these switches.

@@ -111,7 +111,7 @@ public final class Ingest implements Connection.Listener {
   private long countedStandbysEpoch;
   private final HeldSeals heldSeals = new HeldSeals();
 
-  /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told. */
+  /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told, or a late seal. */
   private final List<SwitchSession> toAcknowledge = new ArrayList<>();
 
   private final PlanDelivery delivery = new PlanDelivery();
@@ -293,7 +293,7 @@ public final class Ingest implements Connection.Listener {
    */
   public void acknowledge() {
     for (SwitchSession session : toAcknowledge) {
-      if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
+      if (session.unacknowledgedBytes > 0) {
         downstream.acknowledge(session, clock.monotonicMs());
       }
     }
@@ -592,9 +592,19 @@ public final class Ingest implements Connection.Listener {
     schedule.answerSoon(session, session.heardMs);
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
-    if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
+    if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES
+        || (seal != null && mayHaveBeenResent(head.epoch()))) {
       toAcknowledge.add(session);
     }
+  }
+
+  /**
+   * Whether TCP may have had to send a seal again that has just come. Its switch has then used up
+   * part of its patience, and would leave this home before an answer in the usual time.
+   */
+  private boolean mayHaveBeenResent(long epoch) {
+    long lateMs = mesh.time().nowMs() - Epochs.closeMs(epoch);
+    return lateMs >= TimeBudget.PAUSE_TOLERANCE_MS && lateMs < Epochs.DEADLINE_MS;
   }
 
   private boolean mustWait(Identity from, long incarnation, long epoch, boolean isPartial) {

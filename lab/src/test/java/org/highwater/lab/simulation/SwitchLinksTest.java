@@ -13,6 +13,7 @@ import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Uplinks;
 import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.NetworkPath;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,27 @@ class SwitchLinksTest {
 
     assertThat(switchesAt(lost)).isEqualTo(share).isEqualTo(cluster.switches.size() / 3);
     assertThat(inMidEpoch).isZero();
+  }
+
+  /**
+   * The first cut loses a seal once, and the second loses its first retransmission too. The seal is
+   * then at the home 600 ms after the close.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 400})
+  void aSwitchStaysWithAHomeToWhichItsSealHadToBeSentAgain(int cutMs) {
+    start(Scenario.STANDARD, 4);
+    CoordinatorProcess home = cluster.coordinators.getFirst();
+    int device = cluster.enrolled().stream().filter(home::isHomeOf).max().orElseThrow();
+    NetworkPath way = cluster.network.way(cluster.switches.get(device), home.host);
+    timeline.runUntil(Epochs.closeMs(FIRST) - 30);
+    way.cuts++;
+    timeline.after(cutMs, () -> way.cuts--);
+
+    for (int ms = 0; ms < Epochs.DEADLINE_MS; ms += 100) {
+      timeline.runUntil(Epochs.closeMs(FIRST) + ms);
+      assertThat(home.isHomeOf(device)).as("at home %d ms after the close", ms).isTrue();
+    }
   }
 
   private long switchesAt(CoordinatorProcess coordinator) {
