@@ -20,3 +20,8 @@ We expected to choose CUBIC, which is Debian's default and was the quickest. BBR
 But with one packet in 10,000 lost, CUBIC settles at about 2 MB a second on each connection, and answers came 9 s late, one of them without half of the switches. A long link that loses so little is healthy. So the package sets BBR, and we pay for it on perfect links.
 
 The settings are the machine's, in `sysctl.d`. A socket option could choose BBR for our links alone, but only where root has already allowed it, and the other three have no such option that an ordinary user may set.
+
+## Are the stalls BBR's?
+
+[Real switches in three sites](where-the-time-goes.md#what-stands-in-the-way) met stalls of 200 to 600 ms between two steps of most merges. They may be timeouts after drops at the machines' tunnels, or BBR's probes and its estimate of the rate.
+One machine has no such drops, and its recorded switches bring no new queries, so only many machines can say which, and why a guessed sketch does not suit under churn. The run is calm, so 32 machines are enough for the switches.
