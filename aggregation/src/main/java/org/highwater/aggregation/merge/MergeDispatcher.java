@@ -254,10 +254,8 @@ public final class MergeDispatcher {
 
   /** By group, the scans that a merge of these first answers is likely to need. */
   public List<Scans> guessScans(long epoch, List<PlannedQuery> queries) {
-    EpochRows rows = host.decoder().decoded(epoch);
-    if (rows != null) {
-      guesses.guessNewQueries(queries, rows);
-    }
+    List<PlannedQuery> before = host.log().catalog().plan().activeIn(epoch - 1);
+    guesses.followPlan(epoch, before, queries, host.decoder().decoded(epoch));
     Map<Integer, List<PlannedQuery>> byGroup =
         queries.stream().collect(Collectors.groupingBy(query -> Merge.groupOf(query, GROUPS)));
     return IntStream.range(0, GROUPS)

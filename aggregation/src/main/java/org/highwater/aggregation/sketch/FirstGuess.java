@@ -25,10 +25,12 @@ final class FirstGuess {
   private FirstGuess() {}
 
   /**
+   * What the query's threshold is likely to come to, in the unit of its measure.
+   *
    * @param networkTotal the whole network's traffic in an epoch, by the query's measure; 0 if that
    *     is not known
    */
-  static Scan of(PlannedQuery query, MeasurementRows rows, double networkTotal) {
+  static double threshold(PlannedQuery query, double networkTotal) {
     double matched = query.envelope().total() / HEADROOM;
     Threshold threshold = query.query().threshold();
     double whole =
@@ -37,8 +39,12 @@ final class FirstGuess {
           case Threshold.ShareOfMatched _ -> matched;
           case Threshold.ShareOfTotal _ -> networkTotal > 0 ? networkTotal : matched;
         };
+    return Math.max(1, threshold.value() * whole);
+  }
+
+  static Scan of(PlannedQuery query, MeasurementRows rows, double threshold) {
     double reported = rows.sampling == null ? 1 : rows.sampling.reportedPart(rows.level());
-    double likely = Math.max(1, threshold.value() * whole * reported);
+    double likely = Math.max(1, threshold * reported);
     // The middle of the range that suits.
     long cutoff = (long) Math.min(ListingCutoff.EXACT_BELOW, 2 * likely);
     int partitions = Partitioner.atMost(rows.words() / PARTITION_WORDS);

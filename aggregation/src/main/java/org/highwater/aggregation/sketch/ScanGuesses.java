@@ -1,5 +1,12 @@
 package org.highwater.aggregation.sketch;
 
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +44,17 @@ public final class ScanGuesses {
   /** With fewer rows here, such a sketch can outweigh the merge's other bytes on a narrow link. */
   private static final int MIN_WORDS_FOR_FIRST_GUESS = 1 << 20;
 
-  private record Last(long epoch, Scan scan, boolean isMadeUp) {}
+  /** A scan whose cutoff falls by more than this may need too many more buckets to suit. */
+  private static final double MAX_CHANGE = 2;
+
+  private record Last(long epoch, Scan scan, boolean isMadeUp) {
+    Last namedBy(long query) {
+      return new Last(epoch, scan.toBuilder().setQuery(query).build(), isMadeUp);
+    }
+  }
+
+  /** What the queries of one scan have in common. One with panes has a scan of its own. */
+  private record Shared(long measurement, long queryWithPanes) {}
 
   private final Map<Long, Last> byQuery = new HashMap<>();
   private final Map<Integer, Integer> shardsByGroup = new HashMap<>();
@@ -66,39 +83,81 @@ public final class ScanGuesses {
   }
 
   /**
-   * Makes up a guess for each of these queries that begins with the epoch of these rows, unless
-   * they are many or the rows are few. One scan without a guess would cost its whole group two more
-   * trips.
+   * Carries the guesses over from the queries of the epoch before to this one's. One scan without a
+   * guess would cost its whole group two more trips.
+   *
+   * <p>Queries that share a measurement share a scan, which is named by the first of them and has
+   * the lowest of their cutoffs. So a guess passes to the next query when the first has ended. One
+   * is made up for a new scan, and for one whose lowest threshold has changed much, unless those
+   * are many or the rows are few.
+   *
+   * @param rows of this epoch, if any have come
    */
-  public void guessNewQueries(List<PlannedQuery> queries, EpochRows rows) {
-    long epoch = rows.frames().epoch();
-    List<PlannedQuery> fresh =
-        queries.stream()
-            .filter(query -> query.firstEpoch() == epoch && !byQuery.containsKey(query.number()))
-            .filter(query -> rows.schema().indexOf(query.measurement().id()) >= 0)
-            .toList();
-    if (fresh.size() <= MAX_NEW_QUERIES && rows.words() >= MIN_WORDS_FOR_FIRST_GUESS) {
-      for (PlannedQuery query : fresh) {
-        double total = networkTotal(queries, query.query().measure());
-        Scan scan = FirstGuess.of(query, rows.of(query.measurement()), total);
-        byQuery.put(query.number(), new Last(epoch, scan, /* isMadeUp= */ true));
-      }
+  public void followPlan(
+      long epoch, List<PlannedQuery> before, List<PlannedQuery> queries, @Nullable EpochRows rows) {
+    Map<Measure, Double> totals = networkTotals(before);
+    ToDoubleFunction<PlannedQuery> threshold =
+        query -> FirstGuess.threshold(query, totals.getOrDefault(query.query().measure(), 0.0));
+    Map<Shared, List<PlannedQuery>> earlier = byScan(before);
+    Map<Long, PlannedQuery> unguessed = new HashMap<>();
+    byScan(queries)
+        .forEach(
+            (scan, now) -> {
+              List<PlannedQuery> then = earlier.getOrDefault(scan, List.of());
+              long name = now.getFirst().number();
+              Last last = then.isEmpty() ? null : byQuery.get(then.getFirst().number());
+              if (last != null && !byQuery.containsKey(name)) {
+                byQuery.put(name, last.namedBy(name));
+              }
+              PlannedQuery lowest = Collections.min(now, comparingDouble(threshold));
+              double change =
+                  threshold.applyAsDouble(lowest)
+                      / then.stream().mapToDouble(threshold).min().orElse(0);
+              Last own = byQuery.get(name);
+              if (own == null
+                  ? now.stream().anyMatch(query -> query.firstEpoch() == epoch)
+                  : own.epoch() < epoch && (change > MAX_CHANGE || change < 1 / MAX_CHANGE)) {
+                unguessed.put(name, lowest);
+              }
+            });
+    if (rows == null
+        || rows.words() < MIN_WORDS_FOR_FIRST_GUESS
+        || unguessed.size() > MAX_NEW_QUERIES) {
+      return;
     }
+    unguessed.forEach(
+        (name, query) -> {
+          if (rows.schema().indexOf(query.measurement().id()) >= 0) {
+            Scan scan =
+                FirstGuess.of(query, rows.of(query.measurement()), threshold.applyAsDouble(query));
+            byQuery.put(name, new Last(epoch, scan, /* isMadeUp= */ true).namedBy(name));
+          }
+        });
   }
 
-  /** As the cutoff of some share of it implies; 0 if none is known. */
-  private double networkTotal(List<PlannedQuery> queries, Measure measure) {
-    double total = 0;
+  /** Each list is in the order of the queries' numbers. */
+  private static Map<Shared, List<PlannedQuery>> byScan(List<PlannedQuery> queries) {
+    return queries.stream()
+        .sorted(comparingLong(PlannedQuery::number))
+        .collect(
+            groupingBy(
+                each ->
+                    new Shared(
+                        each.measurement().id(), each.query().hasPanes() ? each.number() : 0)));
+  }
+
+  /** The whole network's traffic, as the cutoffs of shares of it imply. */
+  private Map<Measure, Double> networkTotals(List<PlannedQuery> queries) {
+    Map<Measure, Double> totals = new HashMap<>();
     for (PlannedQuery each : queries) {
       Last last = byQuery.get(each.number());
       if (last != null
           && !last.isMadeUp()
-          && each.query().threshold() instanceof Threshold.ShareOfTotal share
-          && each.query().measure().equals(measure)) {
-        total = Math.max(total, last.scan().getCutoff() / share.value());
+          && each.query().threshold() instanceof Threshold.ShareOfTotal share) {
+        totals.merge(each.query().measure(), last.scan().getCutoff() / share.value(), Math::max);
       }
     }
-    return total;
+    return totals;
   }
 
   /** The scans that these queries of one group are likely to need. */

@@ -408,7 +408,8 @@ class SeriesTest extends TwoNodes {
     a.backend.history().files().writeWaiting();
     b.backend.history().files().writeWaiting();
     assertThat(b.get("/readyz").status()).isEqualTo(200);
-    DurableFiles.delete(directory.resolve("b-history"));
+    // In one step, since the running coordinator removes a folder that it finds empty.
+    Files.move(directory.resolve("b-history"), directory.resolve("b-history-lost"));
     a.backend.state().saveTo(directory.resolve("snapshot"));
     b.backend.state().loadFrom(directory.resolve("snapshot"));
   }
