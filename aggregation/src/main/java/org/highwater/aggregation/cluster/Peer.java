@@ -37,6 +37,9 @@ final class Peer implements Connection.Listener {
   /** Past this, a new connection heals sooner than TCP's backed-off retransmissions. */
   private static final int REDIAL_SILENT_MS = 2_500;
 
+  /** 1 Gbit/s. That sends a calm epoch's burst in less than a round trip between sites. */
+  private static final long LEAST_BURST_BYTES_PER_SECOND = 125_000_000;
+
   /** Numbered messages on one connection. It is judged by its progress, however much is queued. */
   private static final class Progress {
     private long sent;
@@ -111,6 +114,7 @@ final class Peer implements Connection.Listener {
   private final Deque<Sent> unacknowledged = new ArrayDeque<>();
 
   private long unacknowledgedBytes;
+  private long bytesSinceBurst;
   private int opened;
   private long incarnation;
   private long dialedMs = NEVER;
@@ -252,7 +256,17 @@ final class Peer implements Connection.Listener {
     byte[] bytes = Messages.control(numbered);
     unacknowledged.add(new Sent(merges.sent, bytes.length, clock.monotonicMs()));
     unacknowledgedBytes += bytes.length;
+    bytesSinceBurst += bytes.length;
     send(Channel.MERGES, bytes);
+  }
+
+  /** Lets the next merge send, in one round trip, as much as was sent since the last call. */
+  void expectMerge() {
+    if (isOpen()) {
+      long rate = 1_000 * bytesSinceBurst / Math.max(1, leastRoundTripMs().orElse(0));
+      outbound.get(Channel.MERGES.ordinal()).expectBurst(Math.max(LEAST_BURST_BYTES_PER_SECOND, rate));
+    }
+    bytesSinceBurst = 0;
   }
 
   /** Only while it is open. */

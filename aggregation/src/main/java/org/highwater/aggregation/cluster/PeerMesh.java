@@ -359,6 +359,14 @@ public final class PeerMesh implements Connection.Listener {
     return true;
   }
 
+  /** Prepares the connection to that peer for the burst of the next merge. */
+  public void expectMerge(String with) {
+    Peer peer = peers.get(with);
+    if (peer != null) {
+      peer.expectMerge();
+    }
+  }
+
   public MembershipView view() {
     return detector.view();
   }

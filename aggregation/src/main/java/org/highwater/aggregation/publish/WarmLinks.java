@@ -1,5 +1,6 @@
 package org.highwater.aggregation.publish;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,8 @@ import org.highwater.wire.message.MergeMessage;
  * Keeps TCP's window open on the merge's connections to other sites. Only those to the leader's
  * site carry megabytes, so the first merge after a start or in another site would spend five round
  * trips of its wait in slow start. While epochs are large, each such connection gets a burst of
- * padding when it is new, and then once a minute. See journal/the-wait-in-three-rough-sites.md.
+ * padding when it is new, and then once a minute. Before each close it is told to expect a
+ * burst. See journal/warm-links.md.
  */
 public final class WarmLinks {
   /** Together about what one aggregator sends to one reducer at once in a calm epoch of kestrel. */
@@ -37,6 +39,8 @@ public final class WarmLinks {
   /** By peer, the epoch in which it was last sent padding. */
   private final Map<String, Long> warmed = new HashMap<>();
 
+  private long preparedEpoch;
+
   public WarmLinks(String name, PeerMesh mesh, ReportLocations locations) {
     this.name = name;
     this.mesh = mesh;
@@ -54,9 +58,16 @@ public final class WarmLinks {
         || mesh.link().isPaced()) {
       return;
     }
-    for (String peer : mesh.view().members()) {
-      if (!catalog.siteOf(peer).equals(catalog.siteOf(name))
-          && epoch - warmed.getOrDefault(peer, 0L) >= EVERY_EPOCHS) {
+    List<String> far =
+        mesh.view().members().stream()
+            .filter(peer -> !catalog.siteOf(peer).equals(catalog.siteOf(name)))
+            .toList();
+    if (epoch != preparedEpoch) {
+      preparedEpoch = epoch;
+      far.forEach(mesh::expectMerge);
+    }
+    for (String peer : far) {
+      if (epoch - warmed.getOrDefault(peer, 0L) >= EVERY_EPOCHS) {
         warmed.put(peer, epoch);
         for (int sent = 0; sent < MESSAGES; sent++) {
           mesh.send(peer, PADDING);

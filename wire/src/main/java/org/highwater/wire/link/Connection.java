@@ -65,6 +65,12 @@ public interface Connection {
     return OptionalInt.empty();
   }
 
+  /**
+   * Prepares TCP to send a burst within the next seconds, at up to this rate. It does nothing where
+   * the socket cannot be told.
+   */
+  default void expectBurst(long bytesPerSecond) {}
+
   /** How long the message that the listener is now given has waited for the listener's thread. */
   default int waitedMs() {
     return 0;

@@ -1,5 +1,9 @@
 package org.highwater.wire.link;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import java.util.Arrays;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandler;
@@ -44,6 +48,11 @@ public final class KernelSockets {
   private static final int BYTES_RETRANS_AT = 208;
   private static final RawUnixChannelOption INFO =
       new RawUnixChannelOption("TCP_INFO", SOL_TCP, TCP_INFO, BYTES_RETRANS_AT + Long.BYTES);
+
+  private static final RawUnixChannelOption CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", SOL_TCP, /* optname= */ 13, /* length= */ 16);
+  private static final IntegerUnixChannelOption MAX_PACING_RATE =
+      new IntegerUnixChannelOption("SO_MAX_PACING_RATE", /* level= */ 1, /* optname= */ 47);
 
   private static final boolean TELLS =
       tells(System.getProperty("os.name"), System.getProperty("os.version"));
@@ -110,6 +119,26 @@ public final class KernelSockets {
     ByteBuffer info = infoOf(socket);
     int micros = info == null ? -1 : info.getInt(MIN_RTT_MICROS_AT);
     return micros < 0 ? OptionalInt.empty() : OptionalInt.of(micros / 1_000);
+  }
+
+  /**
+   * Has BBR start afresh on a native socket, with the window that it has. It then neither pauses to
+   * measure the round trip in the next 10 s, nor paces by a rate that it took from a trickle. It
+   * would send at three windows a round trip, which overflows short queues, so the rate is limited.
+   * Call it on the socket's thread. See journal/warm-links.md.
+   */
+  static void restartBbr(Channel socket, long bytesPerSecond) {
+    ChannelConfig options = socket.config();
+    if (socket.isOpen() && congestionControl("bbr").equals(options.getOption(CONGESTION))) {
+      options.setOption(MAX_PACING_RATE, (int) Math.min(Integer.MAX_VALUE, bytesPerSecond));
+      // Linux starts an algorithm only when it changes. Every user may choose Reno and the default.
+      options.setOption(CONGESTION, congestionControl("reno"));
+      options.setOption(CONGESTION, congestionControl("bbr"));
+    }
+  }
+
+  private static ByteBuffer congestionControl(String name) {
+    return ByteBuffer.wrap(Arrays.copyOf(name.getBytes(US_ASCII), CONGESTION.length()));
   }
 
   private static @Nullable ByteBuffer infoOf(Channel socket) {

@@ -267,6 +267,11 @@ public final class TlsConnection extends SimpleChannelInboundHandler<byte[]> imp
     return KernelSockets.leastRoundTripMs(channel);
   }
 
+  @Override
+  public void expectBurst(long bytesPerSecond) {
+    channel.eventLoop().execute(() -> KernelSockets.restartBbr(channel, bytesPerSecond));
+  }
+
   /** The other end may have hung up, and a closed socket can no longer be asked. */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {

@@ -1,9 +1,14 @@
 package org.highwater.wire.link;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.util.Arrays;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -62,6 +67,49 @@ class KernelSocketsTest {
       }
       socket.close().sync();
       assertThat(KernelSockets.transmissionOf(socket)).isNull();
+    } finally {
+      threads.shutdownGracefully();
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  @EnabledOnOs(OS.LINUX)
+  void bbrStartsAfreshAtTheRateGivenAndAnotherAlgorithmIsLeftAlone() throws Exception {
+    RawUnixChannelOption algorithm = new RawUnixChannelOption("test algorithm", 6, 13, 16);
+    RawUnixChannelOption bbrInfo = new RawUnixChannelOption("test BBR's state", 6, 26, 20);
+    IntegerUnixChannelOption maxRate = new IntegerUnixChannelOption("test rate", 1, 47);
+    EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, KernelSockets.handlers());
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Channel socket =
+          new Bootstrap()
+              .group(threads)
+              .channel(KernelSockets.typeFor(threads))
+              .handler(new ChannelInboundHandlerAdapter())
+              .connect(server.getLocalSocketAddress())
+              .sync()
+              .channel();
+      ByteBuffer chosen = socket.config().getOption(algorithm);
+      assumeTrue(US_ASCII.decode(chosen.duplicate()).toString().trim().equals("bbr"));
+      try (Socket reader = server.accept()) {
+        socket.writeAndFlush(Unpooled.wrappedBuffer(new byte[BYTES])).sync();
+        assertThat(reader.getInputStream().readNBytes(BYTES)).hasSize(BYTES);
+        while (outstandingIn(socket) > 0) {
+          Thread.sleep(1);
+        }
+        assertThat(socket.config().getOption(bbrInfo).getLong(0)).as("its bandwidth").isNotZero();
+
+        KernelSockets.restartBbr(socket, 1_000_000);
+        assertThat(socket.config().getOption(algorithm)).isEqualTo(chosen);
+        assertThat(socket.config().getOption(bbrInfo).getLong(0)).as("its bandwidth").isZero();
+        assertThat(socket.config().getOption(maxRate)).isEqualTo(1_000_000);
+
+        byte[] reno = Arrays.copyOf("reno".getBytes(US_ASCII), algorithm.length());
+        socket.config().setOption(algorithm, ByteBuffer.wrap(reno));
+        KernelSockets.restartBbr(socket, 2_000_000);
+        assertThat(socket.config().getOption(algorithm)).isEqualTo(ByteBuffer.wrap(reno));
+        assertThat(socket.config().getOption(maxRate)).isEqualTo(1_000_000);
+      }
     } finally {
       threads.shutdownGracefully();
     }
