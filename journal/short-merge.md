@@ -97,3 +97,9 @@ A pause of over 280 ms puts a coordinator out of the view for 5 s, though it goe
 A large epoch now starts no second merge while the first one's participants all hear each other. `LargeEpochTest` counted two merges without that, and one with it.
 It covers a merge that has all its switches. A pause before the last seal still moves that coordinator's switches, and the epoch waits for them to send again.
 The cost is that a participant which goes silent in mid-merge, without closing its sockets, is replaced after 750 ms and not 280, in large epochs only.
+
+## A guess that died with its query
+
+With real switches and churn, 47 of 66 calm epochs had a second round of sketches. We had blamed new queries, and a log of every unsuited scan showed none of those. All were old queries on shared measurements.
+A scan is named by the first of the queries that share it, and guesses were kept by that name. So each cancel of a measurement's oldest query lost its guess, and churn cancels the oldest. In the other cases a query with a far lower or higher threshold had come or gone, which moved the cutoff sevenfold.
+`ScanGuesses.followPlan` now hands the guess to the next query, and makes one up when the lowest threshold has changed by more than twice. A query that joins a scan no longer gets a sketch of its own, which nobody read.

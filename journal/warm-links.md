@@ -25,3 +25,32 @@ The settings are the machine's, in `sysctl.d`. A socket option could choose BBR 
 
 [Real switches in three sites](where-the-time-goes.md#what-stands-in-the-way) met stalls of 200 to 600 ms between two steps of most merges. They may be timeouts after drops at the machines' tunnels, or BBR's probes and its estimate of the rate.
 One machine has no such drops, and its recorded switches bring no new queries, so only many machines can say which, and why a guessed sketch does not suit under churn. The run is calm, so 32 machines are enough for the switches.
+
+**They are mostly BBR's.** The run was `ef18d310` with a temporary patch, on 38 VMs (53 core-hours), with seed 615243 and `ss -ti` sampled every 40 ms. Timeouts were rare: 2 to 5 at four coordinators in eight minutes, and 105 at the fifth. Two other things held the merge's bytes back:
+
+- **BBR measures the round trip every 10 s,** with a window of four segments for 200 ms and a round trip. Six of the eleven epochs that we read had a merge's connection in that state. A merge needs six such connections, so few epochs escape.
+- **It paces at a rate that it took from a trickle.** Sketches leave as they are made, so BBR believed in 20 to 60 MB a second, and 8.5 MB took up to 480 ms.
+
+The patch left TCP alone at first, and then took turns of ten epochs. The time is from the last seal's arrival to the commit, so that slow switches do not count.
+
+| | epochs | median, ms | range |
+| --- | ---: | ---: | --- |
+| BBR, left alone | 10 | 630 | 409 to 1,043 |
+| BBR, started afresh 300 ms before each close | 30 | 486 | 310 to 1,012 |
+| CUBIC | 20 | 405 | 296 to 1,100 |
+
+The first row came earlier in the run, and leaves out four epochs in which a machine was starved. CUBIC is again the quickest until it loses a packet: its window then fell to 3 segments, and three epochs in a row took 1.3 to 1.5 s.
+A socket that changes its algorithm and changes back keeps its window, and BBR then neither probes for 10 s nor lowers its pace. But it paces at 2.9 windows a round trip, here 300 to 700 MB a second, and the slow epochs of the second row had lost the tail of such a burst.
+
+So four pairs of small VMs with busy cores sent 8.5 MB, and 0.5 MB more 110 ms later, 50 times in each way. The least possible is 205 ms.
+
+| | mean of each pair, ms | segments sent again |
+| --- | --- | ---: |
+| BBR, left alone | 263, 237, 462, 269 | 1,335 |
+| started afresh | 374, 332, 450, 355 | 13,417 |
+| **started afresh, at up to 150 MB a second** | 297, 231, 406, 254 | 3,968 |
+| the same, with a byte every 5 ms to expose a lost tail | 312, 241, 361, 268 | 4,369 |
+| CUBIC | 296, 215, 393, 305 | 549 |
+
+This toy flatters the first row, since one write on an otherwise idle connection gives BBR a true rate and spares it most probes. It shows that a restart needs a limit, and that the trickle gains nothing.
+`WarmLinks` now restarts BBR before each close of a large epoch, and limits it to the last epoch's bytes in one round trip, or 1 Gbit/s if that is more. Choosing CUBIC until a link shows loss was not built: the first loss would cost seconds.

@@ -264,7 +264,9 @@ final class Peer implements Connection.Listener {
   void expectMerge() {
     if (isOpen()) {
       long rate = 1_000 * bytesSinceBurst / Math.max(1, leastRoundTripMs().orElse(0));
-      outbound.get(Channel.MERGES.ordinal()).expectBurst(Math.max(LEAST_BURST_BYTES_PER_SECOND, rate));
+      outbound
+          .get(Channel.MERGES.ordinal())
+          .expectBurst(Math.max(LEAST_BURST_BYTES_PER_SECOND, rate));
     }
     bytesSinceBurst = 0;
   }

@@ -21,7 +21,6 @@ import java.util.stream.Stream;
 import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.kept.KeptCounts;
 import org.highwater.aggregation.rows.Decoder;
-import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;

@@ -1,8 +1,8 @@
 package org.highwater.aggregation.publish;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.highwater.aggregation.cluster.Load;
 import org.highwater.aggregation.cluster.PeerMesh;
@@ -14,8 +14,8 @@ import org.highwater.wire.message.MergeMessage;
  * Keeps TCP's window open on the merge's connections to other sites. Only those to the leader's
  * site carry megabytes, so the first merge after a start or in another site would spend five round
  * trips of its wait in slow start. While epochs are large, each such connection gets a burst of
- * padding when it is new, and then once a minute. Before each close it is told to expect a
- * burst. See journal/warm-links.md.
+ * padding when it is new, and then once a minute. Before each close it is told to expect a burst.
+ * See journal/warm-links.md.
  */
 public final class WarmLinks {
   /** Together about what one aggregator sends to one reducer at once in a calm epoch of kestrel. */

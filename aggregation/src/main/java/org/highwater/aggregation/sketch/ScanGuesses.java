@@ -4,13 +4,12 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
-import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;
@@ -19,6 +18,7 @@ import org.highwater.core.query.Threshold;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guesses an epoch's scans from those of the epochs before, so that participants can sketch without

@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
 import org.junit.jupiter.api.Test;
-import org.highwater.core.json.QueryJson; import org.highwater.core.planner.Planner; 
 
 class ScanGuessesTest {
   private static final long EPOCH = 20;
