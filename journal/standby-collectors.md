@@ -37,11 +37,26 @@ The role is in the certificate, `switch-7-standby`. With a flag in the configura
 | A switch's runs shared one quota of decoded words, of which an honest switch may use 72% | Each certificate has a quota |
 | News of switches with two homes began at the lowest id, and thousands of pairs would have starved the rest | The switches take turns |
 
+## An outdated report
+
+A collector that returns from a cut seals a whole report by its old plan, and that [could be the first](bugs/R-961-outdated-report-beats-the-standbys.md). Only the last option was built.
+
+| option | what we found |
+| --- | --- |
+| The merge prefers the newer plan among the reports that are held | It may have read the old one before the other comes, and a `degraded` answer cannot be replaced, since a revision needs another switch |
+| The collector calls an epoch without a watermark incomplete | That loses the router for every query when both were cut off, although most plans have not changed |
+| The home keeps an outdated seal back for a fixed time | Two outdated collectors wait for each other, and every answer waits with them. A seal that is let go later can still displace the good report in a revision |
+| **It keeps the seal while a better report may come or is held, and homes tell each other what they keep** | A current seal costs one lookup. Of two outdated ones, that by the newer plan goes at the next heartbeat |
+
+The seeded test found one more loss of revision 0, in five sites only. The two collectors may then have no coordinator in common, so a restarted one's partial seal did not wait. A peer's word that it is the router's home now shows the other collector.
+Our first rule also asked that the peer's last heartbeat had it keeping up, and failed 4 of 10 seeds: a quiet switch is in that set only just after each status.
+The two collectors also shared one allowance of repeated plans, so the second could be held back in a run of changes. That was found by reading, and each now has its own.
+
 ## Limits
 
 - The first whole report counts even if it has lost more samples than the other, so a lossy standby can widen a bound.
 - Admission prices the merge for one report of each router. The second is decoded and sketched too.
-- With more than three sites, the two may have no coordinator in common. A partial seal then does not wait, and the router may be only in a revision.
+- If neither collector is healthy at a close, an outdated report can still be merged before a better one comes.
 
 ## Checked
 

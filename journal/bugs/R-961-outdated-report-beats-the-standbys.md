@@ -1,6 +1,6 @@
 # R-961. A collector's outdated report is preferred to the other's good one
 
-**Open.** A router with two collectors can be `missing` from a query, or degrade it, although one collector was healthy throughout. The answer is true and says so.
+**Fixed.** A router with two collectors could be `missing` from a query, or degrade it, although one collector was healthy throughout.
 
 ## How it showed
 
@@ -14,11 +14,14 @@ After a revocation had replaced the hash secret, collectors with new certificate
 `EpochReports.wholeContribution` is the run that was whole first, for all queries and revisions. A collector that returns in mid-epoch seals a whole report by its old plan, as promptly as the other.
 `ReportFit` then leaves that report out, or takes it as outdated, and nobody reads the other.
 
-## What a fix needs
+## Fix
 
-Preferring the newer plan among the runs that are held is not enough, since the merge may have read the first before the second comes, and nothing would ask for a revision.
-The home could keep an outdated seal back as it does a partial one. It must judge by the plan that the epoch needs, and not by the newest, or both collectors would wait for each other after every change.
+The home keeps an outdated seal back while the other collector may deliver, and then while the view holds a whole report (`SecondBestSeals`). It judges by what the epoch needs, and not by the newest plan. [The decision](../standby-collectors.md#an-outdated-report) has the options.
 
 ## Test
 
-`StandbyCollectorsTest.alsoInTheEpochInWhichTheFirstReturns` is marked as expected to fail. The test before it differs only in that the first collector stays away, and passes.
+`StandbyCollectorsTest.aStandbyServesNewQueriesInTheEpochInWhichTheFirstCollectorReturns` failed before, and passes unchanged. `oneHealthyCollectorKeepsItsRouterInEveryFirstAnswer` cuts and kills collectors at random moments while queries, thresholds, lists and secrets change.
+
+## Cost
+
+If the other collector fails too, an outdated report counts up to 5 s later, and so in a revision.

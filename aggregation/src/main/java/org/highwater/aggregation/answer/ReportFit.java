@@ -64,6 +64,18 @@ public final class ReportFit {
         && seal.secretVersion() == plan.secrets().inForce(epoch).version();
   }
 
+  /** Whether the switch had not heard of a query, edit, list or secret that the epoch needs. */
+  public static boolean missesAChange(EpochTrailer seal, Plan plan, long epoch) {
+    return seal.planBaseVersion() != plan.baseVersion()
+        || plan.entriesIn(epoch)
+            .map(planned -> new ReportFit(planned, plan, epoch))
+            .anyMatch(
+                fit ->
+                    fit.lacksEdit(seal)
+                        || fit.lacksSecret(seal)
+                        || fit.ofLists(fit.planned, seal.lists()) != Fit.CURRENT);
+  }
+
   Fit of(Contributor from) {
     EpochTrailer seal = from.seal();
     if (seal.planBaseVersion() != plan.baseVersion() || !inputServes(from) || spoilsTotal(from)) {

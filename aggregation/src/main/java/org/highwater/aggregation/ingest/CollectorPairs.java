@@ -61,18 +61,6 @@ final class CollectorPairs {
         : mayBeWhole(session, epoch) || !mayBeWhole(other, epoch);
   }
 
-  /**
-   * Whether the router's other collector is still worth waiting for. A partial report is kept back
-   * meanwhile, since it would have the merge go on without the switch.
-   */
-  boolean awaitsOtherThan(Identity from, long epoch) {
-    SwitchSession other = otherThan(from);
-    return other != null
-        && other.keepsUp()
-        && mayBeWhole(other, epoch)
-        && clusterTimeMs.getAsLong() < Epochs.closeMs(epoch) + Epochs.DEADLINE_MS;
-  }
-
   /** The standbys at home here that could stand in: they measured the last epochs whole. */
   int readyStandbys() {
     long epoch = Epochs.at(clusterTimeMs.getAsLong()) - 2;
@@ -89,7 +77,7 @@ final class CollectorPairs {
   }
 
   /** Null unless it is heard here. */
-  private @Nullable SwitchSession otherThan(Identity from) {
+  @Nullable SwitchSession otherThan(Identity from) {
     SwitchSession other =
         bySlot.get(Incarnations.slotOf(from.switchId(), !from.isStandbyCollector()));
     return other != null && other.status != null && other.isHeard(clock.monotonicMs())
@@ -97,7 +85,7 @@ final class CollectorPairs {
         : null;
   }
 
-  private boolean mayBeWhole(SwitchSession session, long epoch) {
+  boolean mayBeWhole(SwitchSession session, long epoch) {
     return session.beganMs + clusterAheadMs() < Epochs.startMs(epoch)
         && session.incompleteEpoch < epoch;
   }

@@ -5,20 +5,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.highwater.core.plan.Budgets;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.tls.Identity;
 
 /**
  * The last frames of reports that may count only if another process of their switch, which has gone
- * silent, turns out to be dead, and those of partial reports whose router's other collector may yet
- * deliver. Each switch has at most a send buffer of them.
+ * silent, turns out to be dead, and those of partial or outdated reports whose router's other
+ * collector may do better. Each switch has at most a send buffer of them.
  */
 final class HeldSeals {
   /** What one costs beside its frame, and so the bound on their number. */
   private static final int OVERHEAD_BYTES = 1_000;
 
   @SuppressWarnings("ArrayRecordComponent")
-  record Seal(Identity from, long incarnation, long epoch, boolean isPartial, byte[] frame) {}
+  record Seal(
+      Identity from, long incarnation, long epoch, EpochTrailer trailer, long cameMs, byte[] frame) {}
 
   private final Map<Integer, List<Seal>> byDevice = new TreeMap<>();
 
@@ -36,12 +39,7 @@ final class HeldSeals {
     byDevice.values().removeIf(List::isEmpty);
   }
 
-  /** From this epoch on; Long.MAX_VALUE if there is none. */
-  long oldestEpoch(long firstEpoch) {
-    return byDevice.values().stream()
-        .flatMap(List::stream)
-        .mapToLong(Seal::epoch)
-        .filter(epoch -> epoch >= firstEpoch)
-        .reduce(Long.MAX_VALUE, Math::min);
+  Stream<Seal> stream() {
+    return byDevice.values().stream().flatMap(List::stream);
   }
 }

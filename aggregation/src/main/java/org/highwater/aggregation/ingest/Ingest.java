@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
+import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
@@ -110,6 +111,7 @@ public final class Ingest implements Connection.Listener {
   private final AtomicInteger readyStandbys = new AtomicInteger();
   private long countedStandbysEpoch;
   private final HeldSeals heldSeals = new HeldSeals();
+  private final SecondBestSeals secondBest;
 
   /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told, or a late seal. */
   private final List<SwitchSession> toAcknowledge = new ArrayList<>();
@@ -130,6 +132,7 @@ public final class Ingest implements Connection.Listener {
   public Ingest(
       PeerMesh mesh,
       ReportStore store,
+      ReportLocations locations,
       EpochWatermark watermark,
       Tuner tuner,
       SlowSwitches slow,
@@ -152,6 +155,7 @@ public final class Ingest implements Connection.Listener {
     unjudged = new UnjudgedFrames(store);
     incarnations = new Incarnations(mesh::totalSteadyMs);
     pairs = new CollectorPairs(incarnations, clock, () -> mesh.time().nowMs());
+    secondBest = new SecondBestSeals(mesh, store, locations, pairs, clock);
     Gauge.builder("highwater.standby.collectors.ready", readyStandbys, AtomicInteger::get)
         .description(
             "Routers whose standby collector reports here, and had their last epochs whole")
@@ -181,6 +185,7 @@ public final class Ingest implements Connection.Listener {
     catalog = next;
     downstream.setCatalog(next, clock.monotonicMs());
     delivery.setCatalog(next);
+    secondBest.setPlan(next.plan());
     mayHaveDeliveredMore = true;
     if (admissionChanged) {
       refuseUnwelcome();
@@ -206,8 +211,24 @@ public final class Ingest implements Connection.Listener {
   /** Tells that the catalog, the cluster's time and the store's window are all known. */
   public void onCaughtUp() {
     if (!unjudged.areJudged()) {
-      unjudged.judge(sender -> reasonToRefuse(sender) == null);
+      unjudged.judge(sender -> reasonToRefuse(sender) == null, this::keepJudged);
     }
+  }
+
+  private void keepJudged(Identity from, long incarnation, byte[] frame) {
+    HeldSeals.Seal seal = sealOf(from, incarnation, FrameHead.read(frame), frame);
+    if (seal == null || !secondBest.isSecondBest(seal) || !heldSeals.add(seal)) {
+      store.add(from.switchId(), incarnation, from.serial().longValue(), frame, true);
+    }
+  }
+
+  /** Null unless the frame is its report's last. */
+  private HeldSeals.@Nullable Seal sealOf(
+      Identity from, long incarnation, FrameHead head, byte[] frame) {
+    return head.seal() == null
+        ? null
+        : new HeldSeals.Seal(
+            from, incarnation, head.epoch(), head.seal(), clock.monotonicMs(), frame);
   }
 
   /** Tells that the catalog is the log's latest. */
@@ -250,6 +271,7 @@ public final class Ingest implements Connection.Listener {
       revocationsDigest = revocations.signed().digest();
       schedule.onNewsForAll(now);
     }
+    secondBest.tick(heldSeals.stream());
     heldSeals.removeIf(this::release);
     if (countedStandbysEpoch != Epochs.at(mesh.time().nowMs())) {
       countedStandbysEpoch = Epochs.at(mesh.time().nowMs());
@@ -389,9 +411,10 @@ public final class Ingest implements Connection.Listener {
    * From this epoch on, the first that one of its switches has yet to deliver, or Long.MAX_VALUE.
    */
   public long oldestUndeliveredEpoch(long firstEpoch) {
-    return Math.min(
-        table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs()),
-        heldSeals.oldestEpoch(firstEpoch));
+    return heldSeals.stream()
+        .filter(held -> held.epoch() >= firstEpoch && !secondBest.isSpare(held))
+        .mapToLong(HeldSeals.Seal::epoch)
+        .reduce(table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs()), Math::min);
   }
 
   public PlanDelivery delivery() {
@@ -442,11 +465,15 @@ public final class Ingest implements Connection.Listener {
         .setSwitches(SwitchSets.write(describedSwitches))
         .setKeepingUp(SwitchSets.write(table.keepingUp(now)))
         .addAllIncarnations(incarnations.takeNews(now));
+    secondBest.describe(heartbeat);
   }
 
   /** Takes what a peer says of its own switches. */
-  public void hearPeer(PeerHeartbeat heartbeat) {
+  public void hearPeer(String peer, PeerHeartbeat heartbeat) {
     BitSet atBoth = SwitchSets.read(heartbeat.getSwitches());
+    if (heartbeat.getHasSwitches()) {
+      secondBest.hear(peer, (BitSet) atBoth.clone(), heartbeat);
+    }
     atBoth.and(describedSwitches);
     incarnations.suspect(atBoth);
     for (HeardIncarnation news : heartbeat.getIncarnationsList()) {
@@ -561,21 +588,19 @@ public final class Ingest implements Connection.Listener {
       EpochStep.ofSwitch(EpochStep.SEAL_READ, head.epoch(), session.device);
       slow.onSeal(session.device, head.epoch(), mesh.time().nowMs(), attentiveMs);
     }
-    boolean isPartial = seal != null && seal.isPartial();
-    if (seal != null && !isPartial && ranTwice(session.identity, incarnation, head.epoch())) {
+    if (seal != null && !seal.isPartial() && ranTwice(session.identity, incarnation, head.epoch())) {
       frame = leftOut(frame);
-      isPartial = true;
+      head = FrameHead.read(frame);
     }
-    if (isPartial) {
+    HeldSeals.Seal last = sealOf(session.identity, incarnation, head, frame);
+    if (last != null && last.trailer().isPartial()) {
       session.incompleteEpoch = Math.max(session.incompleteEpoch, head.epoch());
     }
-    boolean isHeld =
-        seal != null && mustWait(session.identity, incarnation, head.epoch(), isPartial);
-    if (isHeld) {
+    boolean isHeld = false;
+    if (last != null && mustWait(last)) {
+      isHeld = true;
       // If there is no room to hold it, the switch is asked for it again.
-      session.lostFrames |=
-          !heldSeals.add(
-              new HeldSeals.Seal(session.identity, incarnation, head.epoch(), isPartial, frame));
+      session.lostFrames |= !heldSeals.add(last);
     }
     if (!isHeld && unjudged.areJudged()) {
       EpochReports.Outcome outcome =
@@ -607,10 +632,12 @@ public final class Ingest implements Connection.Listener {
     return lateMs >= TimeBudget.PAUSE_TOLERANCE_MS && lateMs < Epochs.DEADLINE_MS;
   }
 
-  private boolean mustWait(Identity from, long incarnation, long epoch, boolean isPartial) {
-    return isPartial
-        ? pairs.awaitsOtherThan(from, epoch)
-        : incarnations.hasRival(from, incarnation);
+  private boolean mustWait(HeldSeals.Seal seal) {
+    if (seal.trailer().isPartial()) {
+      return secondBest.partialMustWait(seal);
+    }
+    return incarnations.hasRival(seal.from(), seal.incarnation())
+            || (unjudged.areJudged() && secondBest.wholeMustWait(seal));
   }
 
   private boolean ranTwice(Identity from, long incarnation, long epoch) {
@@ -627,10 +654,10 @@ public final class Ingest implements Connection.Listener {
   /** Stores it, and returns true, once the process that it waits for has spoken or is given up. */
   private boolean release(HeldSeals.Seal held) {
     int device = held.from().switchId();
-    boolean ranTwice = !held.isPartial() && ranTwice(held.from(), held.incarnation(), held.epoch());
+    boolean ranTwice = !held.trailer().isPartial() && ranTwice(held.from(), held.incarnation(), held.epoch());
     if (!unjudged.areJudged()
         || (!ranTwice
-            && mustWait(held.from(), held.incarnation(), held.epoch(), held.isPartial()))) {
+            && mustWait(held))) {
       return false;
     }
     byte[] frame = ranTwice ? leftOut(held.frame()) : held.frame();

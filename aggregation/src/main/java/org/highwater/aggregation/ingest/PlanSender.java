@@ -38,7 +38,7 @@ final class PlanSender {
 
   private static final int REPEATS_AT_ONCE = 5;
 
-  /** What one switch has been sent, over all its connections. */
+  /** What one switch, or one of its two collectors, has been sent over all its connections. */
   private static final class Sent {
     long planVersion;
     long repeatsPaidUntilMs = Long.MIN_VALUE / 2;
@@ -59,7 +59,7 @@ final class PlanSender {
   /** For the current plan, by the version that a switch holds. */
   private final Map<Long, PlanUpdate> updates = new HashMap<>();
 
-  private final Int2ObjectMap<Sent> sentByDevice = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Sent> sentBySlot = new Int2ObjectOpenHashMap<>();
   private final PrefixListSender lists = new PrefixListSender();
   private final PlanWindow window = new PlanWindow();
   private long cachedBytes;
@@ -214,7 +214,7 @@ final class PlanSender {
   }
 
   private Sent sentTo(SwitchSession session) {
-    return sentByDevice.computeIfAbsent(session.device, first -> new Sent());
+    return sentBySlot.computeIfAbsent(Incarnations.slotOf(session.identity), first -> new Sent());
   }
 
   private PlanUpdate updateSince(long heldVersion) {

@@ -159,6 +159,12 @@ final class SwitchSession {
     return lagMs < KEEPING_UP_BEHIND_MS && tooLateSinceMs > heardMs - ALWAYS_LATE_MS;
   }
 
+  /** Whether it is still sending a backlog that reaches back to this epoch. */
+  boolean owesReportOf(long epoch) {
+    long oldest = status == null ? 0 : status.getOldestUndeliveredEpoch();
+    return oldest > 0 && oldest <= epoch;
+  }
+
   boolean isHome() {
     return status != null && status.getHome();
   }

@@ -27,6 +27,11 @@ final class UnjudgedFrames {
   /** A sender can name any number of epochs. What it is not told of, it only sends again. */
   private static final int TOLD_EPOCHS = 64;
 
+  /** Takes the frames that have been judged. */
+  interface Keeper {
+    void keep(Identity sender, long incarnation, byte[] frame);
+  }
+
   private record Run(long incarnation, long epoch) {}
 
   private static final class Sent {
@@ -36,13 +41,11 @@ final class UnjudgedFrames {
     long bytes;
   }
 
-  private final ReportStore store;
   private final Map<Identity, Sent> bySender = new LinkedHashMap<>();
   private long freeBytes;
   private boolean judged;
 
   UnjudgedFrames(ReportStore store) {
-    this.store = store;
     // How many copies there will be is not known yet either.
     freeBytes = store.roomFor(1 + Placement.MAX_FAILURES);
   }
@@ -87,22 +90,16 @@ final class UnjudgedFrames {
     return held;
   }
 
-  /** Moves the frames of the welcome senders to the store, and drops the others. */
-  void judge(Predicate<Identity> welcome) {
+  /** Hands on the frames of the welcome senders, and drops the others. */
+  void judge(Predicate<Identity> welcome, Keeper keeper) {
     judged = true;
     for (Iterator<Map.Entry<Identity, Sent>> all = bySender.entrySet().iterator();
         all.hasNext();
         all.remove()) {
       Map.Entry<Identity, Sent> each = all.next();
       if (welcome.test(each.getKey())) {
-        each.getValue().frames.forEach((run, frames) -> keep(each.getKey(), run, frames));
+        each.getValue().frames.forEach((run, frames) -> frames.values().forEach(frame -> keeper.keep(each.getKey(), run.incarnation(), frame)));
       }
-    }
-  }
-
-  private void keep(Identity sender, Run run, Map<Integer, byte[]> frames) {
-    for (byte[] frame : frames.values()) {
-      store.add(sender.switchId(), run.incarnation(), sender.serial().longValue(), frame, true);
     }
   }
 }

@@ -164,6 +164,7 @@ public final class ReportNode {
         new Ingest(
             mesh,
             store,
+            locations,
             watermark,
             tuner,
             slow,
@@ -594,7 +595,7 @@ public final class ReportNode {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       unfinished.claim(heartbeat.getFirstNeededEpoch());
       fleet.hear(peer, heartbeat);
-      ingest.hearPeer(heartbeat);
+      ingest.hearPeer(peer, heartbeat);
       heartbeat.getEarlyList().forEach(early::hearPeer);
 
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every switch has a standby collector. With sites, the two often have different homes. */
 @Tag("slow")
@@ -129,12 +128,94 @@ class StandbyCollectorsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R-961: the first whole report counts, even if it is by an old plan",
-      withExceptions = AssertionError.class)
-  void alsoInTheEpochInWhichTheFirstReturns() {
+  void aStandbyServesNewQueriesInTheEpochInWhichTheFirstCollectorReturns() {
     assertThat(lastAnswersAfterNewQueriesInACut(FIRST + 4))
         .allMatch(last -> last.contributors().equals(cluster.enrolled()));
+  }
+
+  /**
+   * Each router's collectors take turns. One is cut off or killed at a random moment while the plan
+   * keeps changing, and returns at another. The healthy one's seals are often the later.
+   */
+  @ParameterizedTest
+  @MethodSource("runsWithChanges")
+  void oneHealthyCollectorKeepsItsRouterInEveryFirstAnswer(Scenario scenario, long seed) {
+    form(scenario, seed, _ -> false);
+    startStandbys(_ -> false);
+    long endMs = Epochs.closeMs(LAST);
+    new Operator(cluster, random.split()).workUntil(endMs);
+    for (int router = 0; router < standbys.size(); router++) {
+      List<Host> pair = List.of(cluster.switches.get(router), standbys.get(router));
+      long fromMs = Epochs.startMs(FIRST) + random.nextInt(Epochs.LENGTH_MS);
+      while (fromMs < endMs) {
+        int failing = random.nextInt(2);
+        long untilMs = fromMs + random.nextInt(1_000, 18_000);
+        takeAway(pair.get(failing), fromMs, untilMs);
+        Host healthy = pair.get(1 - failing);
+        for (long epoch = Epochs.at(fromMs); epoch <= Epochs.at(untilMs) + 1; epoch++) {
+          timeline.at(Epochs.closeMs(epoch) - 20, () -> healthy.pause(random.nextInt(300)));
+        }
+        // It has then had a whole epoch by the newest plan.
+        fromMs = Epochs.closeMs(Epochs.at(untilMs) + 2) + random.nextInt(Epochs.LENGTH_MS);
+      }
+    }
+
+    timeline.runUntil(endMs + 25_000);
+
+    assertThat(firstAnswers()).allMatch(first -> first.contributors().equals(cluster.enrolled()));
+    assertThat(firstAnswers()).allMatch(first -> first.answer().status() == Answer.Status.OK);
+    assertTrueAnswers(new Faults());
+  }
+
+  static List<Object[]> runsWithChanges() {
+    List<Object[]> runs = new ArrayList<>();
+    for (Scenario scenario :
+        List.of(Scenario.STANDARD, Scenario.SITES, Scenario.MANY_SITES, Scenario.CHANGES)) {
+      LongStream.rangeClosed(1, SEEDS).forEach(seed -> runs.add(new Object[] {scenario, seed}));
+    }
+    return runs;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STANDARD, 1", "SITES, 2", "SITES, 3"})
+  void twoOutdatedCollectorsDoNotWaitForEachOther(Scenario scenario, long seed) {
+    form(scenario, seed, _ -> false);
+    startStandbys(_ -> false);
+    Operator operator = new Operator(cluster, random.split());
+    operator.workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.startMs(FIRST + 1));
+    for (Host collector : List.of(cluster.switches.getFirst(), standbys.getFirst())) {
+      cut(collector, 1);
+      timeline.at(Epochs.startMs(FIRST + 4) + 2_600, () -> cut(collector, -1));
+    }
+    operator.workUntil(Timeline.START_MS);
+
+    timeline.runUntil(Epochs.closeMs(LAST));
+
+    Revision ofOldQuery = cluster.seen.revisions(1, FIRST + 4).getFirst();
+    assertThat(ofOldQuery.contributors()).isEqualTo(cluster.enrolled());
+    assertThat(ofOldQuery.committedMs()).isLessThan(Epochs.closeMs(FIRST + 4) + 1_300);
+    assertThat(cluster.seen.revisions(6, FIRST + 4).getLast().contributors())
+        .isNotEqualTo(cluster.enrolled());
+  }
+
+  @Test
+  void anOutdatedReportCountsIfTheOtherCollectorDiesBeforeItSeals() {
+    timeline.at(
+        Epochs.closeMs(FIRST + 4) + 500, () -> cluster.network.crash(standbys.getFirst(), true));
+
+    assertThat(lastAnswersAfterNewQueriesInACut(FIRST + 4).subList(0, 3))
+        .allMatch(last -> last.contributors().equals(cluster.enrolled()));
+  }
+
+  private void takeAway(Host collector, long fromMs, long untilMs) {
+    if (random.nextInt(4) == 0) {
+      timeline.at(fromMs, () -> cluster.network.crash(collector, random.nextBoolean()));
+      timeline.at(untilMs, collector::start);
+    } else {
+      timeline.at(fromMs, () -> cut(collector, 1));
+      timeline.at(untilMs, () -> cut(collector, -1));
+    }
   }
 
   /** Those of FIRST + 4, whose close finds the standby paused, so that its report is the later. */
@@ -144,9 +225,9 @@ class StandbyCollectorsTest {
     Operator operator = new Operator(cluster, random.split());
     operator.workUntil(Timeline.START_MS);
     timeline.runUntil(Epochs.startMs(FIRST + 1));
-    cutFirstCollector(1);
+    cut(cluster.switches.getFirst(), 1);
     operator.workUntil(Timeline.START_MS);
-    timeline.at(Epochs.startMs(returnEpoch) + 2_500, () -> cutFirstCollector(-1));
+    timeline.at(Epochs.startMs(returnEpoch) + 2_500, () -> cut(cluster.switches.getFirst(), -1));
     timeline.at(Epochs.closeMs(FIRST + 4) - 50, () -> standbys.getFirst().pause(1_200));
 
     timeline.runUntil(Epochs.closeMs(LAST));
@@ -156,10 +237,10 @@ class StandbyCollectorsTest {
         .toList();
   }
 
-  private void cutFirstCollector(int cuts) {
+  private void cut(Host collector, int cuts) {
     for (Host coordinator : cluster.coordinatorHosts()) {
-      cluster.network.way(cluster.switches.getFirst(), coordinator).cuts += cuts;
-      cluster.network.way(coordinator, cluster.switches.getFirst()).cuts += cuts;
+      cluster.network.way(collector, coordinator).cuts += cuts;
+      cluster.network.way(coordinator, collector).cuts += cuts;
     }
   }
 
