@@ -56,6 +56,35 @@ Real sockets sent through a bridge, whose port had every offload off. A tcpdump 
 | TCP in VXLAN | 14,312 | 21,459,808 | the same | 647 |
 | UDP segments | 10,000 | 12,030,000 | the same | 1,000 |
 
+## How soon it seals
+
+A seal used to wait a fixed 500 ms and then for the next look at the counts. So every capture was [`slow`](bugs/PF-958-a-healthy-capture-is-always-slow.md), and every answer of its fleet waited 600 ms.
+Counting lateness from a capture's usual delay would have ended only the warning. A shorter fixed wait would guess again. So each thing that the wait allowed for now has evidence of its own:
+
+| what may still come | the evidence | from the close, by calculation |
+| --- | --- | ---: |
+| a frame on its way to a ring, or its drop | the first look, which asks the driver for fresh counts | 20 ms |
+| drops that a driver counts by a timer | `DriverDelay`, which needs a second look; five come 8 ms apart | 28 ms |
+| frames that explain a look's discards | the watermark passes that look by 20 ms, and trails the clock by 20 | 68 ms |
+| frames in a block that is not full | the block is handed over | up to 50 ms more, without XDP |
+| stamped frames behind a stalled processor | `KernelBacklogs`: a queue that holds frames and takes none keeps the old wait | 0 if healthy |
+
+An idle link needs no second look, so its floor is 60 ms. The switch also opens the next epoch at once, since it reads only in an open epoch, and looks at a held seal every 4 ms in place of 50. The gain of each change by itself was not measured.
+A pipe's statistics keep their times, and say what is counted in pcapng's `isb_endtime`. Either end may therefore be of the earlier release, and then keeps the old wait.
+
+These are `source_delay_ms` on live veth pairs, with one coordinator and three switches on three cores of a half-loaded machine:
+
+| source | before, idle | idle, 7 epochs | with up to 500 packets a second, or 10,000 for XDP |
+| --- | ---: | ---: | ---: |
+| `capture://` | 561 to 643 | 63 to 73 | 89 to 99 |
+| `xdp://` | the same | not run | 71 to 104 |
+| `highwater capture` into a pipe | not run | 69 to 80 | 79 to 127 |
+
+All 14 first answers had all three switches, and were published 89 to 143 ms after the close. What stands in the way is the 20 ms of judgement, which is paid three times, and the blocks' 50 ms, which buys 38 s of a pause.
+
+The fixed wait did cover two cases for half a second more. One is the first drops of a driver that counts received frames at once, reads its drops by a timer, and ignores the request for fresh counts. Such timers run every second or two, so it caught a quarter to a half of those.
+The other is a processor that stands still between one frame's timestamp and its ring. That frame counts in the next epoch, or makes that one `missing` if it was stamped over 250 ms before the close.
+
 ## Speed
 
 One run at `4619be83`, on three cores of a 32-core machine whose load was 79, so these are floors. No work went into speed.

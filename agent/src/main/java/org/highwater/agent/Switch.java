@@ -59,6 +59,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** How often it looks for the plan or the tuning that it waits for. Chosen by judgement. */
   private static final int WAITING_POLL_MS = 50;
 
+  /** A healthy capture settles well within this time of a close (journal/own-capture.md). */
+  private static final int PROMPT_SEAL_MS = 200;
+
+  private static final int PROMPT_SEAL_POLL_MS = 4;
+
   /**
    * The meter hears of the backlog this often, by the records' time. The uplink sends about 6 kB
    * meanwhile.
@@ -219,9 +224,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     long pause = measure(clock.unixMs());
     sendSettledSeals();
-    pause = heldSeals.isEmpty() ? pause : Math.min(pause, WAITING_POLL_MS);
+    pause = heldSeals.isEmpty() ? pause : Math.min(pause, heldSealPollMs());
     stats.sendDue(clock.unixMs(), this::addCounters);
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
+  }
+
+  /** Every answer waits for a healthy capture's seal, which is due within moments of the close. */
+  private int heldSealPollMs() {
+    long sinceCloseMs = clock.unixMs() - Epochs.closeMs(heldSeals.firstKey());
+    return sinceCloseMs < PROMPT_SEAL_MS ? PROMPT_SEAL_POLL_MS : WAITING_POLL_MS;
   }
 
   boolean isHeavy() {
@@ -462,7 +473,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private long opensAtMs() {
-    return Epochs.startMs(epoch) + pollSchedule.opensAfterMs();
+    // A capture settles the last epoch only while it is read.
+    return Epochs.startMs(epoch) + (isCapture ? 0 : pollSchedule.opensAfterMs());
   }
 
   private boolean tryToOpen(long now) {

@@ -44,6 +44,7 @@ final class CaptureSource implements RecordSource {
   private long partialEpoch;
 
   private long accountedMs;
+  private long countedMs;
   private long sealedEpoch;
 
   CaptureSource(String name, List<String> cards, boolean triesXdp, Clock clock) throws IOException {
@@ -118,6 +119,11 @@ final class CaptureSource implements RecordSource {
     }
 
     @Override
+    public void counted(long untilMs) {
+      countedMs = untilMs;
+    }
+
+    @Override
     public void accounted(long untilMs) {
       accountedMs = untilMs;
     }
@@ -151,7 +157,7 @@ final class CaptureSource implements RecordSource {
   @Override
   public synchronized boolean isSettled(long epoch) {
     long closeMs = Epochs.closeMs(epoch);
-    if (accountedMs >= closeMs + Math.max(CaptureLosses.SETTLE_MS, losses.cardLagMs())) {
+    if (losses.isSettled(epoch, accountedMs, countedMs)) {
       return true;
     }
     if (clock.unixMs() >= closeMs + CaptureLosses.GIVE_UP_MS) {
@@ -188,6 +194,7 @@ final class CaptureSource implements RecordSource {
     }
     losses.clear();
     accountedMs = 0;
+    countedMs = 0;
     partialEpoch = Epochs.at(clock.unixMs());
     return true;
   }

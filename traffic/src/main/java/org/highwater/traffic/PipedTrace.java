@@ -2,7 +2,7 @@ package org.highwater.traffic;
 
 import static java.util.Objects.requireNonNull;
 import static org.highwater.traffic.live.CaptureLosses.GIVE_UP_MS;
-import static org.highwater.traffic.live.CaptureLosses.SETTLE_MS;
+import static org.highwater.traffic.live.CaptureLosses.UNCOUNTED_MS;
 
 import java.io.IOException;
 import java.util.Map;
@@ -50,6 +50,9 @@ final class PipedTrace implements RecordSource {
 
     /** The time up to which the writer has declared its drops. */
     long accountedMs;
+
+    /** The time up to which it says that they are all counted. */
+    long countedMs;
   }
 
   private final SourceOptions options;
@@ -84,6 +87,9 @@ final class PipedTrace implements RecordSource {
 
   /** A live capture has declared all its drops and gaps before this time. */
   private long accountedMs;
+
+  /** Its drivers have counted the drops before this time. */
+  private long countedMs;
 
   PipedTrace(String name, SourceOptions options, Clock clock) {
     this.options = options;
@@ -142,7 +148,7 @@ final class PipedTrace implements RecordSource {
     if (!live
         || epoch <= firstEpoch
         || losses.hasGap(epoch)
-        || accountedMs >= closeMs + settleMs()) {
+        || losses.isSettled(epoch, accountedMs, countedMs)) {
       return true;
     }
     if (isWriting() && clock.unixMs() < closeMs + GIVE_UP_MS) {
@@ -155,7 +161,7 @@ final class PipedTrace implements RecordSource {
 
   /** How far the capture's statistics may be ahead of what its card's driver has counted. */
   private int settleMs() {
-    return Math.max(SETTLE_MS, losses.cardLagMs());
+    return Math.max(UNCOUNTED_MS, losses.cardLagMs());
   }
 
   private long reachedMs() {
@@ -171,6 +177,7 @@ final class PipedTrace implements RecordSource {
     queue.clear();
     losses.clear();
     accountedMs = 0;
+    countedMs = 0;
     latestMs = 0;
     passedMs = 0;
     promisedMs = 0;
@@ -234,6 +241,7 @@ final class PipedTrace implements RecordSource {
         declare(Counter.CARD_DROPS, drops.atCard(), drops);
         declare(Counter.CAPTURE_DROPS, drops.inKernel(), drops);
         decoded.accountedMs = drops.accountedMs();
+        decoded.countedMs = drops.countedMs();
       }
       Counter gap = decoder.gap();
       if ((decoded.batch.isFull() || gap != null || !decoder.isStepBuffered()) && !pass(decoded)) {
@@ -333,6 +341,8 @@ final class PipedTrace implements RecordSource {
     }
     if (decoded.accountedMs > accountedMs && !isEarly(decoded.accountedMs, nowMs)) {
       accountedMs = decoded.accountedMs;
+      // The capture of an earlier release does not say.
+      countedMs = decoded.countedMs > 0 ? decoded.countedMs : accountedMs - UNCOUNTED_MS;
       sawWriterAt(accountedMs);
     }
     batch.size = 0;

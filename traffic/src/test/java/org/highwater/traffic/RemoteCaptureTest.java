@@ -69,6 +69,21 @@ class RemoteCaptureTest extends DrivenPipe {
   }
 
   @Test
+  void anEpochIsSettledAsSoonAsTheCaptureHasCountedItsLastFrame() throws Exception {
+    accountUntil(10_000);
+    nowMs = 10_070;
+    capture.counted(9_999);
+    accountUntil(10_070);
+    assertThat(source.isSettled(1)).isFalse();
+
+    nowMs = 10_080;
+    capture.counted(10_000);
+    accountUntil(10_080);
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.isSettled(1)).isTrue();
+  }
+
+  @Test
   void aGapSpoilsItsEpochsAndNoOthers() throws Exception {
     accountUntil(12_000);
     capture.gap(Counter.CARD_DOWN, 11_950, 16_000);

@@ -26,7 +26,8 @@ import org.highwater.traffic.live.CaptureLosses;
  *
  * <p>It keeps a watermark, before which every frame has been read. Empty rings advance it, so an
  * idle link is proven idle. Ten times a second it looks at the counts of drops, and it accounts for
- * each look once the watermark has passed that. journal/own-capture.md has the reasons.
+ * each look once the watermark has passed that. Just after a close it looks more often, since the
+ * seal waits for that. journal/own-capture.md has the reasons.
  */
 public final class Capture implements AutoCloseable {
   /** Each card's rings still get over 3 MB. */
@@ -34,6 +35,11 @@ public final class Capture implements AutoCloseable {
 
   /** A drop is placed to within this time. */
   private static final int LOOK_MS = 100;
+
+  /** Two looks after a close show that a driver counts promptly, and a late frame needs a third. */
+  private static final int QUICK_LOOKS = 5;
+
+  private static final int QUICK_LOOK_MS = 8;
 
   /** Chosen by judgement: from a frame's timestamp until it is in a ring. */
   private static final int IN_FLIGHT_MS = 20;
@@ -45,7 +51,7 @@ public final class Capture implements AutoCloseable {
   private static final int AHEAD_MS = 1_000;
 
   /** The counts of every card, read between two times of one epoch. */
-  private record Look(long timeMs, long endMs, List<Counts> counts) {
+  private record Look(long timeMs, long endMs, List<Counts> counts, KernelBacklogs backlogs) {
     boolean hasCardBeneath(Counts upper) {
       return counts.stream()
           .anyMatch(each -> upper.card().lowerCards().contains(each.card().index()));
@@ -215,7 +221,7 @@ public final class Capture implements AutoCloseable {
       sink.gap(Counter.LISTENER_CLOCK_STEPS, accountedMs, clock.unixMs());
     }
     if (clock.monotonicMs() >= nextLookMs) {
-      nextLookMs = clock.monotonicMs() + LOOK_MS;
+      nextLookMs = clock.monotonicMs() + untilNextLookMs();
       lookForGaps(sink);
     }
     long nowMs = clock.unixMs();
@@ -223,6 +229,16 @@ public final class Capture implements AutoCloseable {
       account(sink);
     }
     account(sink);
+  }
+
+  /** The first look of an epoch comes once the last one's frames are in the rings, or dropped. */
+  private int untilNextLookMs() {
+    int sinceFirstMs = Math.floorMod(clock.unixMs() - IN_FLIGHT_MS, Epochs.LENGTH_MS);
+    if (sinceFirstMs < (QUICK_LOOKS - 1) * QUICK_LOOK_MS) {
+      return QUICK_LOOK_MS;
+    }
+    int untilFirstMs = Epochs.LENGTH_MS - sinceFirstMs;
+    return untilFirstMs <= LOOK_MS + IN_FLIGHT_MS ? untilFirstMs : LOOK_MS;
   }
 
   /** Forgets all times so far, after a step of the clock. Nothing before now is accounted for. */
@@ -324,14 +340,15 @@ public final class Capture implements AutoCloseable {
     while (true) {
       long beforeMs = clock.unixMs();
       boolean afterClose =
-          looks.isEmpty() || Epochs.at(looks.getLast().timeMs()) != Epochs.at(beforeMs);
+          looks.isEmpty() || Epochs.at(looks.getLast().timeMs() - IN_FLIGHT_MS) != Epochs.at(beforeMs - IN_FLIGHT_MS);
       List<Counts> counts = new ArrayList<>();
       for (Card card : cards) {
         counts.add(card.look(states, afterClose));
       }
+      KernelBacklogs backlogs = KernelBacklogs.read();
       long afterMs = clock.unixMs();
       if (Epochs.at(afterMs) == Epochs.at(beforeMs)) {
-        return new Look(beforeMs, afterMs, counts);
+        return new Look(beforeMs, afterMs, counts, backlogs);
       }
     }
   }
@@ -382,7 +399,9 @@ public final class Capture implements AutoCloseable {
           }
         }
       }
-      sink.accounted(Math.min(next.timeMs(), countedMs + CaptureLosses.SETTLE_MS));
+      boolean isHeldUp = next.backlogs().isStalledSince(last.backlogs());
+      sink.counted(Math.min(countedMs - IN_FLIGHT_MS, next.timeMs() - (isHeldUp ? CaptureLosses.UNCOUNTED_MS : 0)));
+      sink.accounted(Math.min(next.timeMs(), countedMs + CaptureLosses.UNCOUNTED_MS));
       last = next;
     }
     looks.addFirst(last);

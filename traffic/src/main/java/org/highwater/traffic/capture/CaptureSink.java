@@ -25,8 +25,14 @@ public interface CaptureSink {
   void gap(Counter why, long fromMs, long untilMs);
 
   /**
+   * Every frame before this time is known of, as a packet or as a drop, by the call of {@link
+   * #accounted} that follows.
+   */
+  void counted(long untilMs);
+
+  /**
    * Every packet, loss and gap that is known of before this time has been passed on. Drivers have
-   * counted the drops up to {@code CaptureLosses.SETTLE_MS} before it.
+   * counted the drops up to {@code CaptureLosses.UNCOUNTED_MS} before it.
    */
   void accounted(long untilMs);
 }

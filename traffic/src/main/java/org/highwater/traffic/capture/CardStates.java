@@ -6,9 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -193,7 +191,7 @@ final class CardStates implements AutoCloseable {
           lowest.stream().mapToLong(each -> each.count(RX_PACKETS)).sum(),
           missed,
           card.count(RX_DROPPED),
-          backlogDrops(),
+          KernelBacklogs.read().drops(),
           uncountedXdp ? card.count(RX_PACKETS) : CardState.NO_UNCOUNTED_XDP);
     } catch (CallException e) {
       if (e.errno == NativeSocket.ENODEV) {
@@ -389,17 +387,6 @@ final class CardStates implements AutoCloseable {
       request.set(ADDRESS, NAME_BYTES + 1, value);
       socket.ioctl(SIOCETHTOOL, request);
       return value;
-    }
-  }
-
-  /** A line for each processor, whose second column has its drops. */
-  private static long backlogDrops() throws IOException {
-    // Not a channel, which an interrupt of the reading thread would close.
-    try (InputStream table = new FileInputStream("/proc/net/softnet_stat")) {
-      return new String(table.readAllBytes(), UTF_8)
-          .lines()
-          .mapToLong(line -> Long.parseLong(line.split(" ", 3)[1], 16))
-          .sum();
     }
   }
 

@@ -8,7 +8,7 @@ import org.highwater.traffic.live.CaptureLosses;
  */
 final class DriverDelay {
   /** A count that stands still for longer does not include the captured frames at all. */
-  private static final int LONGEST_MS = CaptureLosses.CARD_LAG_MS + CaptureLosses.SETTLE_MS;
+  private static final int LONGEST_MS = CaptureLosses.CARD_LAG_MS + CaptureLosses.UNCOUNTED_MS;
 
   private long lastFrameMs = Long.MIN_VALUE;
   private long received;

@@ -45,6 +45,8 @@ public final class PcapngWriter implements CaptureSink {
   /** The end of a gap that no statistics block has passed; otherwise negative. */
   private long gapUntilMs = -1;
 
+  private long countedMs;
+
   /** Its methods throw {@link UncheckedIOException} if the output fails. */
   public PcapngWriter(OutputStream output, List<String> cards) {
     out = new BufferedOutputStream(output, 1 << 16);
@@ -93,6 +95,11 @@ public final class PcapngWriter implements CaptureSink {
   }
 
   @Override
+  public void counted(long untilMs) {
+    countedMs = untilMs;
+  }
+
+  @Override
   public void accounted(long untilMs) {
     if (gapUntilMs >= 0) {
       beginSection();
@@ -104,6 +111,9 @@ public final class PcapngWriter implements CaptureSink {
         each.kernelDrops += each.undeclared.pollFirstEntry().getValue();
       }
       begin(Pcapng.STATISTICS).putInt(id).putLong(untilMs * 1000);
+      if (countedMs > 0) {
+        option(Pcapng.END_TIME_OPTION, Long.BYTES).putLong(countedMs * 1000);
+      }
       option(Pcapng.INTERFACE_DROPS_OPTION, Long.BYTES).putLong(each.cardDrops);
       option(Pcapng.KERNEL_DROPS_OPTION, Long.BYTES).putLong(each.kernelDrops);
       end(1);

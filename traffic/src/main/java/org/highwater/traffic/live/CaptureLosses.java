@@ -31,10 +31,10 @@ public final class CaptureLosses {
   public static final int CARD_LAG_MS = 2_000;
 
   /**
-   * No seal leaves sooner after its close. Chosen by judgement: the first answer stays well in
-   * reach, even by a clock that is as slow as is allowed.
+   * A capture's accounts run at most so far ahead of what is surely counted. It is also the longest
+   * wait for a stalled queue of the kernel. Chosen by judgement, and part of the pipe's format.
    */
-  public static final int SETTLE_MS = 500;
+  public static final int UNCOUNTED_MS = 500;
 
   /**
    * For so long after a card's last drop, seals wait for its driver, and miss the first answer. A
@@ -84,6 +84,17 @@ public final class CaptureLosses {
       cardSuspectMs = isRelapse ? CARD_RELAPSE_MS : CARD_SUSPECT_MS;
     }
     cardDroppedMs = clock.monotonicMs();
+  }
+
+  /**
+   * Whether no more news of the epoch is to come.
+   *
+   * @param accountedMs what is known of before this time has been told
+   * @param countedMs the frames before this time are all known of, as packets or as drops
+   */
+  public boolean isSettled(long epoch, long accountedMs, long countedMs) {
+    long closeMs = Epochs.closeMs(epoch);
+    return countedMs >= closeMs && accountedMs >= closeMs + cardLagMs();
   }
 
   /** How long after a close the card's counts must be awaited: 0 unless it has lately dropped. */

@@ -20,6 +20,7 @@ public final class Pcapng {
   static final int OUTBOUND = 2;
 
   public static final int STATISTICS = 5;
+  public static final int END_TIME_OPTION = 3;
   public static final int INTERFACE_DROPS_OPTION = 5;
   public static final int KERNEL_DROPS_OPTION = 7;
 

@@ -5,6 +5,7 @@ import static org.highwater.traffic.pcap.Pcapng.BYTE_ORDER;
 import static org.highwater.traffic.pcap.Pcapng.ENHANCED_PACKET;
 import static org.highwater.traffic.pcap.Pcapng.FLAGS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.INTERFACE;
+import static org.highwater.traffic.pcap.Pcapng.END_TIME_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.INTERFACE_DROPS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.KERNEL_DROPS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.NAME_OPTION;
@@ -43,12 +44,13 @@ public final class PcapngDecoder implements FrameDecoder {
    * The frames that one interface dropped between two times, at its card and in its kernel.
    *
    * @param accountedMs every interface has declared all its drops before this time
+   * @param countedMs every driver has counted those before this time; 0 if the writer does not say
    */
-  public record Drops(long fromMs, long untilMs, long atCard, long inKernel, long accountedMs) {}
+  public record Drops(long fromMs, long untilMs, long atCard, long inKernel, long accountedMs, long countedMs) {}
 
   /** An interface's totals of drops, as a statistics block has them. */
-  private record Totals(long timeMs, long atCard, long inKernel) {
-    static final Totals NONE = new Totals(0, 0, 0);
+  private record Totals(long timeMs, long atCard, long inKernel, long countedMs) {
+    static final Totals NONE = new Totals(0, 0, 0, 0);
   }
 
   /** No bound is of use beyond so many frames, and sums of such counts still fit in a long. */
@@ -253,11 +255,13 @@ public final class PcapngDecoder implements FrameDecoder {
       throw damage("a statistics block has an impossible length or interface");
     }
     int id = (int) u32(8);
+    int end = option(20, (int) length - 4, END_TIME_OPTION, 8);
     Totals now =
         new Totals(
             interfaces.get(id).timeMs(u32(12) << 32 | u32(16)),
             count((int) length, INTERFACE_DROPS_OPTION),
-            count((int) length, KERNEL_DROPS_OPTION));
+            count((int) length, KERNEL_DROPS_OPTION),
+            end < 0 ? 0 : interfaces.get(id).timeMs(u32(end) << 32 | u32(end + 4)));
     Totals before = totals.set(id, now);
     drops =
         new Drops(
@@ -265,7 +269,8 @@ public final class PcapngDecoder implements FrameDecoder {
             now.timeMs(),
             rise(before.atCard(), now.atCard()),
             rise(before.inKernel(), now.inKernel()),
-            totals.stream().mapToLong(Totals::timeMs).min().orElseThrow());
+            totals.stream().mapToLong(Totals::timeMs).min().orElseThrow(),
+            totals.stream().mapToLong(Totals::countedMs).min().orElseThrow());
   }
 
   private long rise(long before, long total) {

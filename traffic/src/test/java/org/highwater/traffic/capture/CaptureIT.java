@@ -53,6 +53,11 @@ class CaptureIT {
   private final Map<Key, Amount> counted = new HashMap<>();
   private final RecordBatch batch = new RecordBatch();
   private long clockOffsetMs;
+
+  /** If not 0, the clocks show this Unix time, and move only when the test moves them. */
+  private long heldMs;
+
+  private long monotonicAheadMs;
   private long lastEpoch;
   private int records;
   private RecordSource source;
@@ -61,12 +66,12 @@ class CaptureIT {
       new Clock() {
         @Override
         public long unixMs() {
-          return Clock.SYSTEM.unixMs() + clockOffsetMs;
+          return heldMs != 0 ? heldMs : Clock.SYSTEM.unixMs() + clockOffsetMs;
         }
 
         @Override
         public long monotonicMs() {
-          return Clock.SYSTEM.monotonicMs();
+          return heldMs != 0 ? heldMs + monotonicAheadMs : Clock.SYSTEM.monotonicMs();
         }
       };
 
@@ -199,6 +204,27 @@ class CaptureIT {
     assertThat(source.quality(began - 1).complete()).isFalse();
     assertThat(settled(began + 1)).isEqualTo(InputQuality.EXACT);
     assertThat(counted).isEmpty();
+  }
+
+  /** The clock moves by one millisecond for each poll, so the load on this host does not matter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000})
+  void anEpochIsSettledWithAllItsPacketsWithinATenthOfASecond(int packets) throws Throwable {
+    begin("true");
+    sendSyns("far", "0800", 1, packets);
+    monotonicAheadMs = clock.monotonicMs() - clock.unixMs();
+    heldMs = clock.unixMs();
+    long epoch = Epochs.at(heldMs);
+    Thread.sleep(200);
+
+    for (; !source.isSettled(epoch); heldMs++) {
+      source.read(batch);
+      records += batch.size;
+    }
+
+    assertThat(heldMs - Epochs.closeMs(epoch)).isBetween(40L, 100L);
+    assertThat(records).isEqualTo(packets);
+    assertThat(source.counters()).isEmpty();
   }
 
   /**
