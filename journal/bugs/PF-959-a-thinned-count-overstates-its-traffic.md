@@ -1,6 +1,6 @@
 # PF-959. A distinct count that is thinned in mid-epoch can overstate its `traffic` many times
 
-**Open.** The answer's keys and bounds are true. Its `traffic`, which is an estimate, can be far too high.
+**Fixed.** The answer's keys and bounds were true. Its `traffic`, which is an estimate, could be far too high.
 
 ## How it showed
 
@@ -15,10 +15,19 @@ The reason said "it reported 0.0445% of pairs, not 5.45%, with 4123 pairs report
 
 `EnvelopeGrowth` reads the figure, and the query's envelope rose to 586,610 pairs. It is capped by a multiple of admission's own estimate. A query's `part_of_envelope` has the figure too.
 
-## What is left
+One thinned switch did the same to a whole fleet's figure, since every switch's pairs were divided by the lowest probability.
 
-The summary could carry the switch's own estimate of its pairs, or the merge could count the pairs that are below the last cut. The bounds use the present count, so it must stay.
+## Fix
+
+A switch divides each new pair by the part that its cut let through as the pair came, and a thinned count's summary carries that sum. The merge adds up the switches' own estimates, and the bounds use the same count as before.
+Weighing each pack by its level at the merge would need no new figure, but it would read low, since a surge's higher bands are discarded unsent. Counting the pairs below the last cut would cost a scan, and rest on the fewest samples.
+
+A repeat that a full duplicate filter lets through still counts again, as it does in an answer that is not thinned.
 
 ## Test
 
-None. It needs a pack to leave before the cut falls, which depended on timing here.
+`InsideEnvelopeTest.aCountThatIsThinnedInMidEpochStatesItsTrueTraffic` floods one switch of one and of four with two million pairs, late in an epoch. The figure must be within 5%.
+
+## Cost
+
+A thinned count's summary is about 3 bytes longer.

@@ -406,12 +406,9 @@ public final class AnswerBuilder {
   }
 
   public static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
-    if (!planned.query().measure().isDistinct()) {
-      return new Answer.Traffic(declared.mass(), declared.busiestMass());
-    }
-    double sampled = PairSampling.of(planned.measurement()).reportedPart(declared.reportedLevel());
-    return new Answer.Traffic(
-        Math.round(declared.mass() / sampled), Math.round(declared.busiestMass() / sampled));
+    return planned.query().measure().isDistinct()
+        ? new Answer.Traffic(declared.pairs(), declared.busiestPairs())
+        : new Answer.Traffic(declared.mass(), declared.busiestMass());
   }
 
   public static Question ask(Wanted wanted, Basis basis, ErrorSummary declared) {

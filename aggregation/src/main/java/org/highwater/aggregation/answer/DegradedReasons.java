@@ -66,7 +66,7 @@ public final class DegradedReasons {
     int needed =
         LEVELS.thrifty(planned.query(), planned.envelope(), (int) declared.noise().slack());
     if (declared.level() <= needed) {
-      double pairs = declared.mass() / sampling.reportedPart(declared.level());
+      double pairs = (double) declared.pairs();
       return format(
           "%s: about %.0f pairs against an envelope of %.0f",
           declared.level() == 0 && pairs <= envelopeOf(planned)

@@ -1,6 +1,9 @@
 package org.highwater.aggregation.answer;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.bound.SumNoise;
@@ -24,9 +27,11 @@ public final class ErrorSummary {
   private double droppedCoupons;
 
   /**
-   * By how much {@link #startingAt} has raised the level. It does not cross between coordinators.
+   * Of a distinct count: each switch's different pairs by its own estimate, and the most of one.
    */
-  private int raisedBy;
+  private long pairs;
+
+  private long busiestPairs;
 
   private int coarsestDevice = -1;
   private double coarsest = -1;
@@ -49,7 +54,21 @@ public final class ErrorSummary {
     blame(summary.slack() + Math.sqrt(summary.variance()), device, summary.mass());
   }
 
+  /** Adds a distinct count's. */
+  public void addPairs(Summary summary, int device, PairSampling sampling) {
+    add(
+        Summary.ofPairs(
+            summary.mass(), summary.slack(), summary.startLevel(), summary.lossyFilter()),
+        device,
+        1);
+    long own = Math.round(summary.massAtStartLevel() / sampling.reportedPart(summary.startLevel()));
+    pairs = AnswerExtension.sum(pairs, own);
+    busiestPairs = Math.max(busiestPairs, own);
+  }
+
   public void add(ErrorSummary others) {
+    pairs = AnswerExtension.sum(pairs, others.pairs);
+    busiestPairs = Math.max(busiestPairs, others.busiestPairs);
     mass += Math.min(others.mass, Long.MAX_VALUE - mass);
     busiestMass = Math.max(busiestMass, others.busiestMass);
     for (int number = 0; others.sampledMass != null && number < Stratum.LIMIT; number++) {
@@ -86,7 +105,6 @@ public final class ErrorSummary {
     copy.add(this);
     copy.startLevel = Math.max(startLevel(), least);
     copy.level = Math.max(level, least);
-    copy.raisedBy = copy.level - level;
     return copy;
   }
 
@@ -109,8 +127,11 @@ public final class ErrorSummary {
     sink.varint(coarsestDevice + 1L)
         .fixed(Double.doubleToLongBits(coarsest), 8)
         .varint(coarsestMass);
-    for (int number = 0; sampledMass != null && number < Stratum.LIMIT; number++) {
-      sink.varint(sampledMass[number]);
+    // A sum may end with its strata, and a distinct count with its pairs.
+    if (sampledMass != null) {
+      Arrays.stream(sampledMass).forEach(sink::varint);
+    } else if (pairs > 0) {
+      sink.varint(pairs).varint(busiestPairs);
     }
     return sink.toByteString();
   }
@@ -129,8 +150,15 @@ public final class ErrorSummary {
     read.coarsestDevice = (int) source.varint() - 1;
     read.coarsest = Double.longBitsToDouble(source.fixed(8));
     read.coarsestMass = source.varint();
-    for (int number = 0; source.remaining() > 0; number++) {
-      read.addSampledMass(number, source.varint());
+    LongList rest = new LongArrayList();
+    while (source.remaining() > 0) {
+      rest.add(source.varint());
+    }
+    if (rest.size() == Stratum.LIMIT) {
+      read.sampledMass = rest.toLongArray();
+    } else if (!rest.isEmpty()) {
+      read.pairs = rest.getLong(0);
+      read.busiestPairs = rest.getLong(1);
     }
     return read;
   }
@@ -190,9 +218,13 @@ public final class ErrorSummary {
     return droppedCoupons;
   }
 
-  /** The level that the {@link #mass} was reported at. */
-  int reportedLevel() {
-    return level - raisedBy;
+  /** Of a distinct count, about how many different pairs its switches had, added up. */
+  long pairs() {
+    return pairs;
+  }
+
+  long busiestPairs() {
+    return busiestPairs;
   }
 
   public int startLevel() {

@@ -21,7 +21,12 @@ final class HeldSeals {
 
   @SuppressWarnings("ArrayRecordComponent")
   record Seal(
-      Identity from, long incarnation, long epoch, EpochTrailer trailer, long cameMs, byte[] frame) {}
+      Identity from,
+      long incarnation,
+      long epoch,
+      EpochTrailer trailer,
+      long cameMs,
+      byte[] frame) {}
 
   private final Map<Integer, List<Seal>> byDevice = new TreeMap<>();
 

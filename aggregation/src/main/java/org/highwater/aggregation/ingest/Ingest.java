@@ -588,7 +588,9 @@ public final class Ingest implements Connection.Listener {
       EpochStep.ofSwitch(EpochStep.SEAL_READ, head.epoch(), session.device);
       slow.onSeal(session.device, head.epoch(), mesh.time().nowMs(), attentiveMs);
     }
-    if (seal != null && !seal.isPartial() && ranTwice(session.identity, incarnation, head.epoch())) {
+    if (seal != null
+        && !seal.isPartial()
+        && ranTwice(session.identity, incarnation, head.epoch())) {
       frame = leftOut(frame);
       head = FrameHead.read(frame);
     }
@@ -637,7 +639,7 @@ public final class Ingest implements Connection.Listener {
       return secondBest.partialMustWait(seal);
     }
     return incarnations.hasRival(seal.from(), seal.incarnation())
-            || (unjudged.areJudged() && secondBest.wholeMustWait(seal));
+        || (unjudged.areJudged() && secondBest.wholeMustWait(seal));
   }
 
   private boolean ranTwice(Identity from, long incarnation, long epoch) {
@@ -654,10 +656,9 @@ public final class Ingest implements Connection.Listener {
   /** Stores it, and returns true, once the process that it waits for has spoken or is given up. */
   private boolean release(HeldSeals.Seal held) {
     int device = held.from().switchId();
-    boolean ranTwice = !held.trailer().isPartial() && ranTwice(held.from(), held.incarnation(), held.epoch());
-    if (!unjudged.areJudged()
-        || (!ranTwice
-            && mustWait(held))) {
+    boolean ranTwice =
+        !held.trailer().isPartial() && ranTwice(held.from(), held.incarnation(), held.epoch());
+    if (!unjudged.areJudged() || (!ranTwice && mustWait(held))) {
       return false;
     }
     byte[] frame = ranTwice ? leftOut(held.frame()) : held.frame();

@@ -28,8 +28,8 @@ import org.highwater.wire.message.PeerHeartbeat;
  *
  * <p>A seal waits while the router's other collector may deliver, and an outdated one then for as
  * long as the view holds a whole report. Homes tell each other what they keep back. If both seals
- * wait, the one by the newer plan goes at once, and a partial one names no plan. journal/standby-collectors.md has the
- * alternatives.
+ * wait, the one by the newer plan goes at once, and a partial one names no plan.
+ * journal/standby-collectors.md has the alternatives.
  */
 final class SecondBestSeals {
   /**

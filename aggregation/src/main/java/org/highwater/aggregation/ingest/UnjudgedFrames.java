@@ -98,7 +98,13 @@ final class UnjudgedFrames {
         all.remove()) {
       Map.Entry<Identity, Sent> each = all.next();
       if (welcome.test(each.getKey())) {
-        each.getValue().frames.forEach((run, frames) -> frames.values().forEach(frame -> keeper.keep(each.getKey(), run.incarnation(), frame)));
+        each.getValue()
+            .frames
+            .forEach(
+                (run, frames) ->
+                    frames
+                        .values()
+                        .forEach(frame -> keeper.keep(each.getKey(), run.incarnation(), frame)));
       }
     }
   }

@@ -18,6 +18,7 @@ import org.highwater.aggregation.rows.RowReader;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.work.DividedTask;
+import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Scan;
@@ -40,6 +41,9 @@ final class RowScan {
 
   private final MeasurementRows rows;
 
+  /** Null for a sum. */
+  private final @Nullable PairSampling sampling;
+
   private final Senders senders;
 
   /** Picks the cells of tables, in which chosen collisions would take quadratic time. */
@@ -52,6 +56,7 @@ final class RowScan {
 
     rows = epoch.of(measurement);
 
+    sampling = measurement.measure().isDistinct() ? PairSampling.of(measurement) : null;
     this.senders = senders;
     this.secretSeed = secretSeed;
     rows.declared().read(this::declare);
@@ -67,7 +72,9 @@ final class RowScan {
     int device = senders.device(sender);
     if (device != Senders.LEFT_OUT) {
       declared.raiseLevel(level, device);
-      if (summary != null) {
+      if (summary != null && sampling != null) {
+        declared.addPairs(summary, device, sampling);
+      } else if (summary != null) {
         declared.add(summary, device, senders.samplingRate(sender));
       }
     }

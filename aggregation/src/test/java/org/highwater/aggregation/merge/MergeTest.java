@@ -548,7 +548,11 @@ class MergeTest {
           .forEach(
               device -> {
                 declared.raiseLevel(levels[device], device);
-                declared.add(summaryOf(device), device, 1);
+                if (distinct) {
+                  declared.addPairs(summaryOf(device), device, sampling);
+                } else {
+                  declared.add(summaryOf(device), device, 1);
+                }
               });
       Map<Key, Long> observed = new HashMap<>();
       Map<Key, Map<Long, Set<Integer>>> senders = new HashMap<>();

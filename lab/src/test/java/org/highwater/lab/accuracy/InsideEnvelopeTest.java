@@ -1,6 +1,7 @@
 package org.highwater.lab.accuracy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +43,8 @@ import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -347,6 +350,24 @@ class InsideEnvelopeTest {
 
     assertThat(admitted).isNotEmpty();
     assertThat(degradedInside(id -> scans(34_500), 1)).isEmpty();
+  }
+
+  /** The flood comes late, so its switch has sent many pairs before its cut falls. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aCountThatIsThinnedInMidEpochStatesItsTrueTraffic(int fleet) {
+    IntFunction<List<Row>> calm = id -> rows(20_000, () -> Row.v4(anyAddress(), 7, 60));
+    admit(fleet, calm, Stream.of("SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > 200 WITHIN 30%"));
+    burst = rows(2_000_000, () -> Row.v4(anyAddress(), 7, 60));
+    burstStep = STEPS - 2;
+
+    run(calm, fleet);
+
+    Answer answer = merge.merge().getFirst();
+    assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+    assertThat(answer.traffic().total())
+        .isCloseTo(2_000_000 + fleet * 20_000L, withinPercentage(5));
+    assertThat(answer.traffic().busiestSwitch()).isCloseTo(2_020_000, withinPercentage(5));
   }
 
   @Test

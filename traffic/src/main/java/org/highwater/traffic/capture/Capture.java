@@ -340,7 +340,9 @@ public final class Capture implements AutoCloseable {
     while (true) {
       long beforeMs = clock.unixMs();
       boolean afterClose =
-          looks.isEmpty() || Epochs.at(looks.getLast().timeMs() - IN_FLIGHT_MS) != Epochs.at(beforeMs - IN_FLIGHT_MS);
+          looks.isEmpty()
+              || Epochs.at(looks.getLast().timeMs() - IN_FLIGHT_MS)
+                  != Epochs.at(beforeMs - IN_FLIGHT_MS);
       List<Counts> counts = new ArrayList<>();
       for (Card card : cards) {
         counts.add(card.look(states, afterClose));
@@ -400,7 +402,10 @@ public final class Capture implements AutoCloseable {
         }
       }
       boolean isHeldUp = next.backlogs().isStalledSince(last.backlogs());
-      sink.counted(Math.min(countedMs - IN_FLIGHT_MS, next.timeMs() - (isHeldUp ? CaptureLosses.UNCOUNTED_MS : 0)));
+      sink.counted(
+          Math.min(
+              countedMs - IN_FLIGHT_MS,
+              next.timeMs() - (isHeldUp ? CaptureLosses.UNCOUNTED_MS : 0)));
       sink.accounted(Math.min(next.timeMs(), countedMs + CaptureLosses.UNCOUNTED_MS));
       last = next;
     }

@@ -2,10 +2,10 @@ package org.highwater.traffic.pcap;
 
 import static org.highwater.traffic.pcap.Pcapng.APPLICATION_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.BYTE_ORDER;
+import static org.highwater.traffic.pcap.Pcapng.END_TIME_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.ENHANCED_PACKET;
 import static org.highwater.traffic.pcap.Pcapng.FLAGS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.INTERFACE;
-import static org.highwater.traffic.pcap.Pcapng.END_TIME_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.INTERFACE_DROPS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.KERNEL_DROPS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.NAME_OPTION;
@@ -46,7 +46,8 @@ public final class PcapngDecoder implements FrameDecoder {
    * @param accountedMs every interface has declared all its drops before this time
    * @param countedMs every driver has counted those before this time; 0 if the writer does not say
    */
-  public record Drops(long fromMs, long untilMs, long atCard, long inKernel, long accountedMs, long countedMs) {}
+  public record Drops(
+      long fromMs, long untilMs, long atCard, long inKernel, long accountedMs, long countedMs) {}
 
   /** An interface's totals of drops, as a statistics block has them. */
   private record Totals(long timeMs, long atCard, long inKernel, long countedMs) {

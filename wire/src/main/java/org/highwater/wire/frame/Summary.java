@@ -62,6 +62,25 @@ public record Summary(
     return new Summary(pairs, slack, 0, 0, lossyFilter ? 1 : 0, startLevel);
   }
 
+  /**
+   * Of a distinct count whose level has risen in the epoch, with an estimate of the mass that its
+   * start level would have given. It rounds nothing, so the field for the deviation has that.
+   */
+  public Summary thinnedFrom(long pairs) {
+    return new Summary(
+        mass,
+        slack,
+        (double) pairs * pairs,
+        recordThresholdCode,
+        evictionThresholdCode,
+        startLevel);
+  }
+
+  /** About the mass that a distinct count would have had at its start level. No bound uses it. */
+  public double massAtStartLevel() {
+    return variance > 0 ? Math.sqrt(variance) : (double) mass;
+  }
+
   /** Whether a distinct count ran behind the lossy filter. */
   public boolean lossyFilter() {
     return evictionThresholdCode > 0;
