@@ -1,5 +1,7 @@
 package org.highwater.lab.micro;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -67,6 +69,9 @@ public final class InputBenchmark implements Callable<Integer> {
       description = "Time ${COMPLETION-CANDIDATES} on the live input instead.")
   Rival.@Nullable Program rival;
 
+  private final AtomicLong sent = new AtomicLong();
+  private @Nullable Thread sender;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new InputBenchmark()).execute(arguments));
   }
@@ -81,6 +86,7 @@ public final class InputBenchmark implements Callable<Integer> {
     Path file = Files.createTempFile("highwater-", ".trace");
     try (Switch node = coordinator.switchOn(open(file), Clock.SYSTEM)) {
       long lastNs = processorNs();
+      long lastWholeNs = wholeProcessNs();
       long lastEpoch = 0;
       for (int shown = 0; shown < link.epochs; ) {
         coordinator.speak(Clock.SYSTEM.unixMs());
@@ -89,11 +95,13 @@ public final class InputBenchmark implements Callable<Integer> {
           lastEpoch = Epochs.at(Clock.SYSTEM.unixMs());
           long tookNs = processorNs() - lastNs;
           lastNs += tookNs;
+          long wholeNs = wholeProcessNs() - lastWholeNs;
+          lastWholeNs += wholeNs;
           long records = coordinator.stats().getRecords();
           if (records > 0) {
             System.out.printf(
-                "epoch %d: %d records, %.0f ns each %s%n",
-                ++shown, records, (double) tookNs / records, coordinator.stats().getProblem());
+                "epoch %d: %d records, %d ns each, %d with the JVM's threads; %d drops so far %s%n",
+                ++shown, records, tookNs / records, wholeNs / records, droppedDatagrams(), coordinator.stats().getProblem());
           }
         }
       }
@@ -120,14 +128,15 @@ public final class InputBenchmark implements Callable<Integer> {
       for (int epoch = 1; epoch <= link.epochs; epoch++) {
         long beforeNs = other.processorNs();
         long before = framesSoFar();
+        long sentBefore = sent.get();
         Thread.sleep(Epochs.LENGTH_MS);
         long records =
             input == Input.CAPTURE
                 ? framesSoFar() - before
-                : link.workload().withLoad(load).records(link.id(), 0);
+                : sent.get() - sentBefore;
         System.out.printf(
-            "epoch %d: %d records, %d ns each%n",
-            epoch, records, (other.processorNs() - beforeNs) / records);
+            "epoch %d: %d records, %d ns each; %d drops so far%n",
+            epoch, records, (other.processorNs() - beforeNs) / records, droppedDatagrams());
       }
     } finally {
       ProcessHandle.current().children().forEach(ProcessHandle::destroy);
@@ -160,7 +169,24 @@ public final class InputBenchmark implements Callable<Integer> {
   }
 
   private void startExport(int port) {
-    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> export(port)));
+    sender = Thread.ofPlatform().daemon().start(new FutureTask<>(() -> export(port)));
+  }
+
+  /** Linux counts them for all UDP sockets of the network namespace. */
+  private static long droppedDatagrams() throws IOException {
+    List<List<String>> udp =
+        Files.readAllLines(Path.of("/proc/net/snmp")).stream()
+            .filter(line -> line.startsWith("Udp:"))
+            .map(line -> List.of(line.split(" ", -1)))
+            .toList();
+    return Long.parseLong(udp.getLast().get(udp.getFirst().indexOf("RcvbufErrors")));
+  }
+
+  /** With the compiler and the garbage collector, and without the sender. */
+  private long wholeProcessNs() {
+    long senderNs =
+        sender == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(sender.threadId());
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() - senderNs;
   }
 
   private static long processorNs() {
@@ -248,7 +274,6 @@ public final class InputBenchmark implements Callable<Integer> {
 
   /** Sends each packet at its time, and returns how many they were. */
   private long export(int port) throws IOException, InterruptedException {
-    long sent = 0;
     try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
         RecordSource packets = folded(link.workload().withLoad(load).source(link.id()))) {
       IpfixExporter flows = new IpfixExporter(Datagrams.over(socket, port));
@@ -260,7 +285,8 @@ public final class InputBenchmark implements Callable<Integer> {
       RecordBatch batch = new RecordBatch();
       for (packets.read(batch); batch.size > 0; packets.read(batch)) {
         Thread.sleep(Math.max(0, batch.timeMs[batch.size - 1] - Clock.SYSTEM.unixMs()));
-        for (int row = 0; row < batch.size; row++, sent++) {
+        sent.addAndGet(batch.size);
+        for (int row = 0; row < batch.size; row++) {
           if (input == Input.IPFIX) {
             flows.add(batch, row, batch.timeMs[row]);
           } else {
@@ -269,6 +295,6 @@ public final class InputBenchmark implements Callable<Integer> {
         }
       }
     }
-    return sent;
+    return sent.get();
   }
 }
