@@ -10,6 +10,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Clock;
@@ -34,6 +35,15 @@ final class UdpListener implements ExportFeed {
   /** The error that clocks are allowed. */
   private static final int LARGEST_STEP_MS = 250;
 
+  /**
+   * Waking for a datagram costs three times as much as reading it, so once several have come
+   * together they gather for up to this long. See journal/intake-path.md.
+   */
+  private static final long LONGEST_GATHERING_NS = 4_000_000;
+
+  /** Datagrams at 10 Gbps fill the socket's buffer at this pace, with the kernel's overhead. */
+  private static final double FILLING_NS_PER_BYTE = 0.5;
+
   private final String name;
   private final Clock clock;
 
@@ -48,6 +58,9 @@ final class UdpListener implements ExportFeed {
   // Only the listening thread uses these.
   private InboxesBySender present = new InboxesBySender(List.of());
   private long drainedMs = Long.MIN_VALUE;
+
+  /** By the last call of {@link #receive}. */
+  private int datagramsRead;
 
   UdpListener(String name, InetSocketAddress address, Clock clock) throws IOException {
     this.name = name;
@@ -127,6 +140,8 @@ final class UdpListener implements ExportFeed {
     try {
       // Linux keeps twice what it reports.
       long socketBytes = 2L * channel.getOption(StandardSocketOptions.SO_RCVBUF);
+      // A smaller buffer gets less time, so that such a burst would still fit.
+      long gatheringNs = Math.min(LONGEST_GATHERING_NS, (long) (socketBytes * FILLING_NS_PER_BYTE));
       List<Inbox> told = inboxes;
       long toldAtMs = clock.monotonicMs();
       boolean isIdle = true;
@@ -151,6 +166,10 @@ final class UdpListener implements ExportFeed {
           toldAtMs = afterMs;
           postToAll(told, collector -> collector.drained(beganMs));
         }
+        deliverIfAlone();
+        if (empty && datagramsRead > 1) {
+          LockSupport.parkNanos(gatheringNs);
+        }
         isIdle = empty && selector.select(unused -> {}, IDLE_MS) == 0;
       }
     } catch (IOException | RuntimeException e) {
@@ -160,7 +179,8 @@ final class UdpListener implements ExportFeed {
 
   /** Reads all that was in the socket at the call, even if it never runs empty. */
   private boolean receive(ByteBuffer datagram, long socketBytes) throws IOException {
-    for (long read = 0; read < socketBytes && !closed; ) {
+    datagramsRead = 0;
+    for (long read = 0; read < socketBytes && !closed; datagramsRead++) {
       InetSocketAddress from = (InetSocketAddress) channel.receive(datagram.clear());
       if (from == null) {
         return true;
@@ -169,23 +189,20 @@ final class UdpListener implements ExportFeed {
       Inbox inbox = inboxOf(from.getAddress());
       if (inbox != null) {
         inbox.post(from, datagram.flip(), drainedMs, clock.unixMs());
-        deliverIfAlone(inbox);
       }
     }
     return false;
   }
 
   private void postToAll(List<Inbox> all, Inbox.Notice notice) {
-    for (Inbox inbox : all) {
-      inbox.post(notice);
-      deliverIfAlone(inbox);
-    }
+    all.forEach(inbox -> inbox.post(notice));
   }
 
   /** A router that has this thread to itself is decoded on it, beside its switch's counting. */
-  private void deliverIfAlone(Inbox inbox) {
-    if (inboxes.size() == 1) {
-      inbox.deliver();
+  private void deliverIfAlone() {
+    List<Inbox> all = inboxes;
+    if (all.size() == 1) {
+      all.getFirst().deliver();
     }
   }
 

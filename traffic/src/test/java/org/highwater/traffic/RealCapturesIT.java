@@ -197,7 +197,7 @@ class RealCapturesIT {
         new ExportSink() {
           @Override
           public void flow(RecordBatch one, ExportedFlow flow, Place place) {
-            packet(one, flow.samplingRate());
+            packet(one, flow.samplingRate);
           }
 
           @Override

@@ -1,7 +1,5 @@
 package org.highwater.lab.micro;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -9,9 +7,11 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.highwater.agent.Switch;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
@@ -101,7 +101,12 @@ public final class InputBenchmark implements Callable<Integer> {
           if (records > 0) {
             System.out.printf(
                 "epoch %d: %d records, %d ns each, %d with the JVM's threads; %d drops so far %s%n",
-                ++shown, records, tookNs / records, wholeNs / records, droppedDatagrams(), coordinator.stats().getProblem());
+                ++shown,
+                records,
+                tookNs / records,
+                wholeNs / records,
+                droppedDatagrams(),
+                coordinator.stats().getProblem());
           }
         }
       }
@@ -130,10 +135,7 @@ public final class InputBenchmark implements Callable<Integer> {
         long before = framesSoFar();
         long sentBefore = sent.get();
         Thread.sleep(Epochs.LENGTH_MS);
-        long records =
-            input == Input.CAPTURE
-                ? framesSoFar() - before
-                : sent.get() - sentBefore;
+        long records = input == Input.CAPTURE ? framesSoFar() - before : sent.get() - sentBefore;
         System.out.printf(
             "epoch %d: %d records, %d ns each; %d drops so far%n",
             epoch, records, (other.processorNs() - beforeNs) / records, droppedDatagrams());
@@ -185,7 +187,9 @@ public final class InputBenchmark implements Callable<Integer> {
   /** With the compiler and the garbage collector, and without the sender. */
   private long wholeProcessNs() {
     long senderNs =
-        sender == null ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(sender.threadId());
+        sender == null
+            ? 0
+            : ManagementFactory.getThreadMXBean().getThreadCpuTime(sender.threadId());
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() - senderNs;
   }
 

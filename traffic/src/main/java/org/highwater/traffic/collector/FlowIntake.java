@@ -3,7 +3,6 @@ package org.highwater.traffic.collector;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
@@ -67,6 +66,8 @@ final class FlowIntake extends StreamIntake {
   /** The templates that have had flows from the edge. */
   private final BitSet edgeTemplates = new BitSet();
 
+  private int lastEdgeTemplate = -1;
+
   /** All that the stream had sent by this time has been read or is known to be lost. */
   private long passedMs = Long.MIN_VALUE;
 
@@ -79,7 +80,10 @@ final class FlowIntake extends StreamIntake {
   /** Of the flows in the datagram being read. */
   private long oldestStartMs;
 
-  private boolean stampedAhead;
+  /** Whether that datagram's header agrees with its arrival. */
+  private boolean clockIsSound;
+
+  private @Nullable IngressMonitors monitors;
 
   private long parts;
 
@@ -97,7 +101,7 @@ final class FlowIntake extends StreamIntake {
     samples.begin(next);
     stalls.heard(next.earliestMs(), next.latestMs());
     oldestStartMs = next.latestMs();
-    stampedAhead = false;
+    clockIsSound = true;
   }
 
   @Override
@@ -106,7 +110,7 @@ final class FlowIntake extends StreamIntake {
       samples.end();
       return;
     }
-    if (!clockIsSound()) {
+    if (!clockIsSound) {
       spoil(Counter.EXPORTER_CLOCK_WRONG);
       stalls.mistimed(arrival.latestMs());
     }
@@ -120,8 +124,11 @@ final class FlowIntake extends StreamIntake {
     return carriesSamples && !carriesFlows;
   }
 
-  private boolean clockIsSound() {
-    return !stampedAhead && headerAgrees(0, LONGEST_TRANSIT_MS);
+  private IngressMonitors monitors() {
+    if (monitors == null) {
+      monitors = router.monitorsOf(id.sender());
+    }
+    return monitors;
   }
 
   @Override
@@ -214,11 +221,12 @@ final class FlowIntake extends StreamIntake {
   public void exported(long headerMs) {
     super.exported(headerMs);
     samples.exported(headerMs);
+    clockIsSound &= headerAgrees(0, LONGEST_TRANSIT_MS);
   }
 
   @Override
   public void stampedAhead() {
-    stampedAhead = true;
+    clockIsSound = false;
   }
 
   @Override
@@ -232,11 +240,11 @@ final class FlowIntake extends StreamIntake {
       leaveOut(one, flow, place);
       return;
     }
-    if (flow.durationMs() == NO_TIME && isAggregate(one, flow)) {
+    if (flow.durationMs == NO_TIME && isAggregate(one, flow)) {
       spoil(Counter.RECORDS_WITHOUT_START);
       return;
     }
-    if (!clockIsSound()) {
+    if (!clockIsSound) {
       // Its times show nothing, and the header spoils every epoch that it could belong to.
       return;
     }
@@ -261,20 +269,20 @@ final class FlowIntake extends StreamIntake {
    */
   private void leaveOut(RecordBatch one, ExportedFlow flow, Place place) {
     router.counters.add(Counter.RECORDS_NOT_EDGE);
-    super.skipped(flow.samplingRate());
+    super.skipped(flow.samplingRate);
     boolean timed = one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
-    long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
+    long startMs = endMs - Math.clamp(flow.durationMs, 0, FlowTimeouts.LONGEST_ABSENCE_MS);
     noteTransit(one, place, startMs, endMs);
-    if (edgeTemplates.get(flow.template())
+    if (edgeTemplates.get(flow.template)
         && timed
-        && clockIsSound()
+        && clockIsSound
         && router.repeatedStarts == null) {
       // The same monitor holds the edge's flows for as long.
       timeouts.checkAge(startMs, endMs, arrival);
     }
     if (place == Place.LEAVING) {
-      sawLeaving(one, router.repeatedStarts == null ? startMs : endMs, endMs, flow.samplingRate());
+      sawLeaving(one, router.repeatedStarts == null ? startMs : endMs, endMs, flow.samplingRate);
     }
   }
 
@@ -286,8 +294,11 @@ final class FlowIntake extends StreamIntake {
 
   /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
   private long spanMs(RecordBatch one, ExportedFlow flow, long endMs) {
-    long durationMs = Math.max(0, flow.durationMs());
-    long key = Hashing.chain(ExportedFlow.keyHash(one), flow.startStamp());
+    long durationMs = Math.max(0, flow.durationMs);
+    if (router.repeatedStarts == null && !RepeatedStartDetector.follows(durationMs)) {
+      return durationMs;
+    }
+    long key = flow.keyAndStartHash(one);
     long nowMs = arrival.earliestMs();
     if (router.repeatedStarts != null) {
       return router.repeatedStarts.spanMs(key, endMs, durationMs, nowMs);
@@ -305,46 +316,47 @@ final class FlowIntake extends StreamIntake {
   }
 
   private void sawLeaving(RecordBatch one, long startMs, long endMs, int statedRate) {
-    if (!router
-        .monitorsOf(id.sender())
-        .sawLeaving(one, startMs, endMs, Math.max(1, rateOf(statedRate)))) {
+    if (!monitors().sawLeaving(one, startMs, endMs, Math.max(1, rateOf(statedRate)))) {
       spoil(Counter.RECORDS_UNKNOWN_DIRECTION);
     }
   }
 
   private void take(RecordBatch one, ExportedFlow flow, Place place, long startMs, long endMs) {
-    int rate = rateOf(flow.samplingRate());
+    int rate = rateOf(flow.samplingRate);
     Counter fault = scalingFault(one, rate);
     if (fault != null) {
       refuse(fault, rate);
       return;
     }
-    if (scaledCounts.observe(one.packets[0], rate, () -> ExportedFlow.keyHash(one))) {
+    if (rate > 1 && scaledCounts.observe(one.packets[0], rate, () -> ExportedFlow.keyHash(one))) {
       spoil(Counter.RECORDS_SCALED_ALREADY);
     }
-    if (flow.mayBeStuck()
+    if (flow.mayBeStuck
         || one.packets[0] == 0
         || one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]) {
       note(Counter.RECORDS_OVERFLOWED);
       losses.markIncomplete(
           Math.max(epochs.first(), Epochs.at(startMs)),
-          Epochs.at(endMs + flow.laterMs()),
+          Epochs.at(endMs + flow.laterMs),
           Counter.RECORDS_OVERFLOWED);
     }
     if (startMs < router.rateChangedMs) {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     timeouts.checkAge(startMs, endMs, arrival);
-    edgeTemplates.set(flow.template());
+    if (flow.template != lastEdgeTemplate) {
+      lastEdgeTemplate = flow.template;
+      edgeTemplates.set(flow.template);
+    }
     oldestStartMs = Math.min(oldestStartMs, startMs);
     if (place != Place.EDGE) {
-      boundWhole(one, place, startMs, endMs + flow.laterMs(), rate);
+      boundWhole(one, place, startMs, endMs + flow.laterMs, rate);
       return;
     }
     // The same packets may have other times in a record from egress.
-    int errorMs = TimeBudget.CLOCK_ERROR_MS + flow.laterMs();
-    router.monitorsOf(id.sender()).sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
-    spread(one, flow, startMs, endMs);
+    int errorMs = TimeBudget.CLOCK_ERROR_MS + flow.laterMs;
+    monitors().sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
+    spread(one, flow, startMs, endMs, rate);
   }
 
   /** It may have entered at the edge or not, so all of it is in the bound of each of its epochs. */
@@ -360,48 +372,58 @@ final class FlowIntake extends StreamIntake {
   }
 
   /** Gives each open epoch its part. */
-  private void spread(RecordBatch one, ExportedFlow flow, long startMs, long endMs) {
-    int rate = rateOf(flow.samplingRate());
+  private void spread(RecordBatch one, ExportedFlow flow, long startMs, long endMs, int rate) {
     long packets = one.packets[0] * rate;
     router.carriesJumbos |= one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES;
     int longestBytes =
         router.carriesJumbos ? settings.largestPacketBytes() : settings.knownPacketBytes();
     // NetFlow v5, which has no templates, does not show which probe it comes from.
     boolean countsPadding =
-        router.countsPadding
-            || (!router.isProbe && flow.template() == 0 && stream.comesFromProbe());
+        router.countsPadding || (!router.isProbe && flow.template == 0 && stream.comesFromProbe());
     FlowBytes shown =
         FlowBytes.of(
             one,
             longestBytes,
-            flow.hasShortByteCount(),
+            flow.hasShortByteCount,
             countsPadding,
             router.watchedProbes.extraBytes(startMs));
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
-    if (flow.laterMs() > 0 && Epochs.at(startMs) != Epochs.at(endMs + flow.laterMs())) {
+    if (flow.laterMs > 0 && Epochs.at(startMs) != Epochs.at(endMs + flow.laterMs)) {
       spreadCoarsely(one, flow, startMs, endMs, shown);
       return;
     }
-    if (Epochs.at(startMs) == Epochs.at(endMs)) {
+    if (startMs >= Epochs.startMs(Epochs.at(endMs))) {
       boundBytes(endMs, doubtfulBytes);
       countPart(one, flow, endMs, packets, bytes);
-      return;
+    } else {
+      spreadEvenly(one, flow, startMs, endMs, bytes, doubtfulBytes);
     }
+  }
+
+  private void spreadEvenly(
+      RecordBatch one,
+      ExportedFlow flow,
+      long startMs,
+      long endMs,
+      long bytes,
+      long doubtfulBytes) {
+    int rate = rateOf(flow.samplingRate);
+    long packets = one.packets[0] * rate;
     FlowSpread spread =
         FlowSpread.of(
             startMs,
             endMs,
             one.packets[0],
             rate > 1,
-            endMs - startMs == flow.durationMs(),
+            endMs - startMs == flow.durationMs,
             losses.numberFlow(Math.max(epochs.first(), Epochs.at(endMs))));
     for (long fromMs = Math.max(startMs, Epochs.startMs(epochs.first())); fromMs < endMs; ) {
       long toMs = Math.min(endMs, Epochs.closeMs(Epochs.at(fromMs)));
       // The switch paces its reports by the records' times, so the parts are scattered over theirs.
       long timeMs = fromMs + (++parts * 7_919) % (toMs - fromMs);
       losses.flowEnds(Epochs.at(fromMs), endMs);
-      boundBytes(timeMs, spread.part(doubtfulBytes, fromMs, toMs));
+      boundBytes(timeMs, doubtfulBytes == 0 ? 0 : spread.part(doubtfulBytes, fromMs, toMs));
       countPart(
           one, flow, timeMs, spread.part(packets, fromMs, toMs), spread.part(bytes, fromMs, toMs));
       fromMs = toMs;
@@ -411,24 +433,24 @@ final class FlowIntake extends StreamIntake {
   /** Counts what each open epoch has had for certain, and bounds what it may have had besides. */
   private void spreadCoarsely(
       RecordBatch one, ExportedFlow flow, long startMs, long endMs, FlowBytes shown) {
-    int rate = rateOf(flow.samplingRate());
+    int rate = rateOf(flow.samplingRate);
     long bytes = shown.least() * rate;
-    long last = Epochs.at(endMs + flow.laterMs());
+    long last = Epochs.at(endMs + flow.laterMs);
     CoarseSpread spread =
         new CoarseSpread(
             startMs,
             endMs,
-            flow.laterMs(),
+            flow.laterMs,
             one.packets[0],
             rate > 1,
-            endMs - startMs == flow.durationMs(),
+            endMs - startMs == flow.durationMs,
             losses.numberFlow(Math.max(epochs.first(), last)));
     for (long epoch = Math.max(epochs.first(), Epochs.at(startMs)); epoch <= last; epoch++) {
       LongSummaryStatistics packets = spread.parts(one.packets[0] * rate, epoch);
       // A flow that need not have had a packet here is no item of a distinct count.
       long leastBytes = packets.getMin() == 0 ? 0 : spread.parts(bytes, epoch).getMin();
       long mostBytes = spread.parts(bytes + shown.doubtful() * rate, epoch).getMax();
-      losses.flowEnds(epoch, endMs + flow.laterMs());
+      losses.flowEnds(epoch, endMs + flow.laterMs);
       losses.sampler(epoch, rate);
       losses.unplacedPart(epoch, packets.getMax() - packets.getMin(), mostBytes - leastBytes);
       long timeMs = Epochs.startMs(epoch) + (++parts * 7_919) % Epochs.LENGTH_MS;
@@ -447,9 +469,9 @@ final class FlowIntake extends StreamIntake {
       RecordBatch one, ExportedFlow flow, long timeMs, long packets, long bytes) {
     long epoch = Epochs.at(timeMs);
     if (epoch >= epochs.first() && (packets > 0 || bytes > 0)) {
-      epochs.fields().flow(epoch, one.header[0], flow.absentFields(), isAggregate(one, flow));
-      int rate = rateOf(flow.samplingRate());
-      int unread = UnknownFieldTracker.unreadByExporter(one.header[0], flow.mayBeFragment());
+      epochs.fields().flow(epoch, one.header[0], flow.absentFields, isAggregate(one, flow));
+      int rate = rateOf(flow.samplingRate);
+      int unread = UnknownFieldTracker.unreadByExporter(one.header[0], flow.mayBeFragment);
       if (unread != UnknownFields.NONE) {
         long sampled = Math.ceilDiv(packets, rate);
         if (rate > 1 && losses.lostSamples(epoch) + sampled <= SampleIntake.FEW_SAMPLES) {
@@ -467,7 +489,7 @@ final class FlowIntake extends StreamIntake {
 
   /** Whether its packets may have had different times and flags. */
   private boolean isAggregate(RecordBatch one, ExportedFlow flow) {
-    return one.packets[0] > 1 && (flow.durationMs() > 0 || !settings.writesTrains());
+    return one.packets[0] > 1 && (flow.durationMs > 0 || !settings.writesTrains());
   }
 
   @Override
@@ -528,8 +550,7 @@ final class FlowIntake extends StreamIntake {
         sawLeaving(one, nowMs, nowMs, statedRate);
       }
     } else if (place == Place.EDGE) {
-      router
-          .monitorsOf(id.sender())
+      monitors()
           .sawEntering(one, nowMs - SAMPLE_HOLD_MS, nowMs + SAMPLE_HOLD_MS, Math.max(1, rate));
     } else if (fault == null) {
       boundWhole(one, place, arrival.earliestMs() - samples.ageMs(one), nowMs, rate);

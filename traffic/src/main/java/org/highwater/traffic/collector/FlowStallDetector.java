@@ -131,13 +131,17 @@ final class FlowStallDetector {
     return timeMs >= audibleSinceMs;
   }
 
+  /** False for nearly every flow, which began after the last silence or wrong time. */
+  boolean mayHaveHeldUp(long startMs) {
+    return startMs <= Math.max(resumedMs, mistimedMs);
+  }
+
   /**
-   * Takes a flow record, and says whether it is overdue because of the last unusual silence.
+   * Whether a flow record is overdue because of the last unusual silence.
    *
    * @param cameAtItsTimeout whether a stated timeout explains its age, however unusual that is
    */
   boolean heldUp(long startMs, long ageMs, long delayMs, boolean cameAtItsTimeout) {
-    firstRecordByMs = Long.MIN_VALUE;
     boolean older = agesMs.count() > 0 && ageMs > agesMs.get() + SCAN_MS;
     boolean explained =
         ageMs > delayMs
@@ -150,21 +154,18 @@ final class FlowStallDetector {
             && agesMs.count() >= FEWEST_GAPS
             && ageMs > agesMs.get() + LATE_SCAN_MS
             && ageMs - silenceMs <= agesMs.get();
-    if (mistimed || ((explained || missedScan) && startMs <= resumedMs && !cameAtItsTimeout)) {
-      if (isHabit) {
-        agesMs.add(ageMs, lastMs);
-      }
-      return stalled();
-    }
-    agesMs.add(ageMs, lastMs);
-    return false;
+    return mistimed || ((explained || missedScan) && startMs <= resumedMs && !cameAtItsTimeout);
   }
 
-  /** A stall is no habit, or it would hide the next. One that keeps recurring becomes one. */
-  private boolean stalled() {
-    if (lastMs <= settledMs) {
+  /** Takes a flow record. */
+  void exported(long ageMs, boolean heldUp) {
+    firstRecordByMs = Long.MIN_VALUE;
+    if (!heldUp || isHabit) {
+      agesMs.add(ageMs, lastMs);
+    }
+    if (heldUp && lastMs <= settledMs) {
+      // A stall is no habit, or it would hide the next. One that keeps recurring becomes one.
       gapsMs.limit(Math.max(SHORTEST_SILENCE_MS / 2, usualGapMs + usualGapMs / 2));
     }
-    return true;
   }
 }

@@ -39,6 +39,12 @@ final class FlowTimeouts {
   private long statedActiveMs;
   private long statedIdleMs;
 
+  /** How long either timeout explains. Some exporters keep every flow until the active one. */
+  private long eitherMs;
+
+  /** Whether one timeout after the other cannot be waited for. */
+  private boolean bothAreTooLong;
+
   /** Whether a record has spanned some time, which refutes options that state no flow cache. */
   private boolean hasCache;
 
@@ -57,6 +63,14 @@ final class FlowTimeouts {
     this.stalls = stalls;
     settings = router.settings;
     epochs = router.epochs;
+    setStated(0, 0);
+  }
+
+  private void setStated(long activeMs, long idleMs) {
+    statedActiveMs = activeMs;
+    statedIdleMs = idleMs;
+    eitherMs = Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs()));
+    bothAreTooLong = activeMs() + idleMs() > CollectorSettings.MAX_DELAY_MS;
   }
 
   /**
@@ -87,10 +101,8 @@ final class FlowTimeouts {
   }
 
   private void checkIdleTime(long startMs, long endMs, long nowMs, boolean heldUp) {
-    // Some exporters keep every flow until the active timeout.
-    long eitherMs = Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs()));
     queuedMs.add(Math.max(0, nowMs - endMs - eitherMs), nowMs);
-    if (activeMs() + idleMs() > CollectorSettings.MAX_DELAY_MS
+    if (bothAreTooLong
         && nowMs - endMs >= idleMs()
         && nowMs - startMs > eitherMs + queuedMs.get() + CollectorSettings.EXPIRY_SCAN_MS
         && !heldUp) {
@@ -162,8 +174,10 @@ final class FlowTimeouts {
     long ageMs = arrival.earliestMs() - startMs;
     boolean longerThanEver = endMs - startMs > delay.ms() + CollectorSettings.USUAL_TIMEOUT_MS / 2;
     boolean heldUp =
-        stalls.heldUp(
-            startMs, ageMs, delay.ms(), cameAtItsTimeout(ageMs, arrival.earliestMs() - endMs));
+        stalls.mayHaveHeldUp(startMs)
+            && stalls.heldUp(
+                startMs, ageMs, delay.ms(), cameAtItsTimeout(ageMs, arrival.earliestMs() - endMs));
+    stalls.exported(ageMs, heldUp);
 
     if (!heldUp && stalls.wasAudibleSince(startMs)) {
       alwaysWaitFor(ageMs);
@@ -171,7 +185,7 @@ final class FlowTimeouts {
       delay.extendForAWhile(ageMs, arrival.latestMs());
     }
     checkIdleTime(startMs, endMs, arrival.earliestMs(), heldUp);
-    boolean finalized = Epochs.at(startMs) < epochs.first();
+    boolean finalized = startMs < Epochs.startMs(epochs.first());
     if (heldUp) {
       router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());
     } else if (ageMs > (finalized ? delay.ms() : CollectorSettings.MAX_DELAY_MS)) {
@@ -223,8 +237,7 @@ final class FlowTimeouts {
   /** Takes the longest timeouts that the options state at present, or 0. */
   void stated(long activeMs, long idleMs, Arrival arrival) {
     boolean refuted = hasCache && activeMs == ExportSink.NO_CACHE_MS;
-    statedActiveMs = refuted ? 0 : activeMs;
-    statedIdleMs = refuted ? 0 : idleMs;
+    setStated(refuted ? 0 : activeMs, refuted ? 0 : idleMs);
     long timeoutMs = statedHoldMs();
     if (timeoutMs > 0) {
       router.delay.extendForAWhile(longestHoldMs(), arrival.latestMs());

@@ -2,6 +2,7 @@ package org.highwater.traffic.collector;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -60,27 +61,52 @@ final class IngressMonitors {
     /** The end of the latest record from ingress, of IPv4 and of IPv6. */
     final long[] latestMs = new long[2];
 
+    // For each family, a run of seconds that the ring is known to hold. Most records lie in it.
+    final long[] runFromMs = new long[2];
+    final long[] runUntilMs = new long[2];
+
     int rate;
 
     static int slot(int family, long second) {
       return 2 * Math.floorMod(second, REMEMBERED_SECONDS) + family;
     }
+
+    void enter(Span span) {
+      int family = span.family();
+      for (long second = span.first(); second <= span.last(); second++) {
+        seconds[slot(family, second)] = second;
+      }
+      long fromMs = span.first() * 1_000;
+      long untilMs = (span.last() + 1) * 1_000;
+      long jointMs = Math.max(untilMs, runUntilMs[family]) - Math.min(fromMs, runFromMs[family]);
+      boolean joins =
+          fromMs <= runUntilMs[family]
+              && untilMs >= runFromMs[family]
+              && jointMs <= REMEMBERED_SECONDS * 1_000L;
+      runFromMs[family] = joins ? Math.min(fromMs, runFromMs[family]) : fromMs;
+      runUntilMs[family] = joins ? Math.max(untilMs, runUntilMs[family]) : untilMs;
+    }
   }
 
-  private final Map<Integer, Port> ports = new HashMap<>();
+  private final Int2ObjectOpenHashMap<Port> ports = new Int2ObjectOpenHashMap<>();
   private final Map<Span, Evidence> leaving = new HashMap<>();
   private long forgottenSecond;
 
   /** Takes a record from ingress, whose times the caller has widened by their possible error. */
   void sawEntering(RecordBatch one, long startMs, long endMs, int rate) {
-    Span span = Span.of(one, startMs, endMs);
-    if (ports.size() < MAX_PORTS || ports.containsKey(span.port())) {
-      Port port = ports.computeIfAbsent(span.port(), unused -> new Port());
-      port.rate = rate;
-      port.latestMs[span.family()] = Math.max(port.latestMs[span.family()], endMs);
-      for (long second = span.first(); second <= span.last(); second++) {
-        port.seconds[Port.slot(span.family(), second)] = second;
+    Port port = ports.get(one.inIf[0]);
+    if (port == null) {
+      if (ports.size() == MAX_PORTS) {
+        return;
       }
+      port = new Port();
+      ports.put(one.inIf[0], port);
+    }
+    int family = Header.family(one.header[0]);
+    port.rate = rate;
+    port.latestMs[family] = Math.max(port.latestMs[family], endMs);
+    if (startMs < port.runFromMs[family] || endMs >= port.runUntilMs[family]) {
+      port.enter(Span.of(one, startMs, endMs));
     }
   }
 

@@ -210,7 +210,7 @@ abstract class StreamIntake implements ExportSink {
     boolean merged = one.bytes[0] > Math.max(1, packets) * longestBytes && !one.isFromLoopback(0);
     boolean oversized =
         merged
-            || packets > (Long.MAX_VALUE >> 16) / rate
+            || (packets >>> 16 != 0 && packets > (Long.MAX_VALUE >> 16) / rate)
             || (rate > 1 && one.bytes[0] > packets * settings.largestPacketBytes());
     return oversized ? Counter.RECORDS_OVERSIZED : null;
   }

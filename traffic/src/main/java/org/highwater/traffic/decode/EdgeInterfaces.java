@@ -1,7 +1,9 @@
 package org.highwater.traffic.decode;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 
 /** The interfaces by which traffic enters the network. What comes in by another is in transit. */
@@ -9,8 +11,10 @@ public final class EdgeInterfaces {
   public static final EdgeInterfaces ALL = new EdgeInterfaces(Set.of());
 
   private final Set<String> names;
-  private final long[] numbers;
-  private final Set<Long> core;
+  private final boolean isAll;
+  private final boolean hasNames;
+  private final LongSet numbers = new LongOpenHashSet();
+  private final LongSet core;
 
   public EdgeInterfaces(Collection<String> names) {
     this(names, Set.of());
@@ -21,26 +25,24 @@ public final class EdgeInterfaces {
    * @param core ifIndexes that the operator has stated not to be at the edge
    */
   public EdgeInterfaces(Collection<String> names, Collection<Long> core) {
-    this.core = Set.copyOf(core);
+    this.core = new LongOpenHashSet(core);
     this.names = Set.copyOf(names);
-    this.numbers =
-        names.stream()
-            .filter(name -> name.matches("[0-9]{1,10}"))
-            .mapToLong(Long::parseLong)
-            .sorted()
-            .toArray();
+    isAll = names.isEmpty();
+    List<String> numeric = names.stream().filter(name -> name.matches("[0-9]{1,10}")).toList();
+    numeric.forEach(name -> numbers.add(Long.parseLong(name)));
+    hasNames = numeric.size() < this.names.size();
   }
 
   public boolean isAll() {
-    return names.isEmpty();
+    return isAll;
   }
 
   public boolean hasNames() {
-    return numbers.length < names.size();
+    return hasNames;
   }
 
   public boolean contains(long number) {
-    return isAll() || Arrays.binarySearch(numbers, number) >= 0;
+    return isAll || numbers.contains(number);
   }
 
   public boolean containsName(String name) {

@@ -44,6 +44,10 @@ final class FlowClock {
   private long earliestBootInRoundMs;
   private int secondsInRound;
 
+  // The absolute times that the present record states, or NO_TIME.
+  private long statedStartMs;
+  private long statedEndMs;
+
   /** The time in the present datagram's header, cut to seconds. */
   long exportMs() {
     return exportMs;
@@ -112,11 +116,15 @@ final class FlowClock {
     }
   }
 
-  /** Returns Unix time, or {@link ExportSink#NO_TIME} if the record does not say. */
-  long endMs(DataRecord data) {
-    long absoluteMs = Stamp.END.ms(data);
-    if (absoluteMs != ExportSink.NO_TIME) {
-      return absoluteMs;
+  /**
+   * Begins a flow record, which the calls until the next are about. Returns its end in Unix time,
+   * or {@link ExportSink#NO_TIME} if it does not say.
+   */
+  long beginFlow(DataRecord data) {
+    statedStartMs = Stamp.START.ms(data);
+    statedEndMs = Stamp.END.ms(data);
+    if (statedEndMs != ExportSink.NO_TIME) {
+      return statedEndMs;
     }
     if (data.has(Element.END_DELTA_MICROS)) {
       return exportMs - (data.value(Element.END_DELTA_MICROS) + 999) / 1000;
@@ -135,7 +143,7 @@ final class FlowClock {
    */
   boolean isAhead(DataRecord data, long arrivalMs) {
     return exportMs > arrivalMs + TimeBudget.CLOCK_ERROR_MS
-        && (Stamp.END.ms(data) != ExportSink.NO_TIME
+        && (statedEndMs != ExportSink.NO_TIME
             || (data.has(Element.END_UPTIME) && latestBootMs == Long.MAX_VALUE));
   }
 
@@ -176,18 +184,18 @@ final class FlowClock {
   }
 
   /** {@link ExportSink#NO_TIME} if the record does not say. */
-  static long durationMs(DataRecord data) {
-    long durationMs = data.value(Element.DURATION_MS);
-    long startMs = Stamp.START.ms(data);
-    long endMs = Stamp.END.ms(data);
-    if (startMs > 0 && endMs > 0) {
-      durationMs = endMs - startMs;
+  long durationMs(DataRecord data) {
+    long durationMs;
+    if (statedStartMs > 0 && statedEndMs > 0) {
+      durationMs = statedEndMs - statedStartMs;
     } else if (data.has(Element.START_UPTIME) && data.has(Element.END_UPTIME)) {
       durationMs = (int) (data.value(Element.END_UPTIME) - data.value(Element.START_UPTIME));
     } else if (data.has(Element.START_DELTA_MICROS)) {
       durationMs =
           (data.value(Element.START_DELTA_MICROS) - data.value(Element.END_DELTA_MICROS)) / 1000;
-    } else if (!data.has(Element.DURATION_MS)) {
+    } else if (data.has(Element.DURATION_MS)) {
+      durationMs = data.value(Element.DURATION_MS);
+    } else {
       return ExportSink.NO_TIME;
     }
     return plausible(durationMs);
@@ -201,15 +209,14 @@ final class FlowClock {
   }
 
   /** Whether its flows' times are relative to the router's boot. */
-  static boolean isInUptime(DataRecord data) {
-    return data.has(Element.START_UPTIME) && Stamp.START.ms(data) == ExportSink.NO_TIME;
+  boolean isInUptime(DataRecord data) {
+    return statedStartMs == ExportSink.NO_TIME && data.has(Element.START_UPTIME);
   }
 
   /** The start as the record states it, so without the error of an estimated boot time. */
-  static long startStamp(DataRecord data, long computedMs) {
-    long absoluteMs = Stamp.START.ms(data);
-    if (absoluteMs != ExportSink.NO_TIME) {
-      return absoluteMs;
+  long startStamp(DataRecord data, long computedMs) {
+    if (statedStartMs != ExportSink.NO_TIME) {
+      return statedStartMs;
     }
     return data.has(Element.START_UPTIME) ? data.value(Element.START_UPTIME) : computedMs;
   }
@@ -253,6 +260,9 @@ final class FlowClock {
     }
 
     long ms(DataRecord data) {
+      if (data.has(millis)) {
+        return data.value(millis);
+      }
       return isFine(data) || !data.has(seconds) ? fineMs(data) : data.value(seconds) * 1000;
     }
   }

@@ -7,7 +7,6 @@ import static org.highwater.traffic.decode.Bytes.u8;
 
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.query.Field;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
@@ -24,6 +23,7 @@ final class NetflowV5Stream implements ExportStream {
 
   private final EdgeInterfaces edges;
   private final RecordBatch one;
+  private final ExportedFlow flow = new ExportedFlow();
   private final FlowSequence sequence = new FlowSequence();
   private final StampResolution resolution = new StampResolution();
 
@@ -40,6 +40,7 @@ final class NetflowV5Stream implements ExportStream {
   NetflowV5Stream(EdgeInterfaces edges, RecordBatch one) {
     this.edges = edges;
     this.one = one;
+    flow.hasShortByteCount = true;
   }
 
   /** The engine's type and id. */
@@ -146,21 +147,14 @@ final class NetflowV5Stream implements ExportStream {
           sink.latestArrivalMs())) {
         sink.lose(Counter.RECORDS_COARSE_TIME);
       }
-      int laterMs =
+      flow.laterMs =
           clock.placeEarliest(one, start, /* isUptime= */ true, resolution.isWholeSeconds());
-      sink.flow(
-          one,
-          new ExportedFlow(
-              /* template= */ 0,
-              FlowClock.plausible(last - first),
-              rate,
-              first,
-              UnknownFields.NONE,
-              /* mayBeFragment= */ routes || FlowStream.isUdpOverIpv4(header),
-              laterMs,
-              /* hasShortByteCount= */ true,
-              /* mayBeStuck= */ i32(datagram, at + 16) == -1 || i32(datagram, at + 20) == -1),
-          place);
+      flow.durationMs = FlowClock.plausible(last - first);
+      flow.samplingRate = rate;
+      flow.startStamp = first;
+      flow.mayBeFragment = routes || FlowReader.isUdpOverIpv4(header);
+      flow.mayBeStuck = i32(datagram, at + 16) == -1 || i32(datagram, at + 20) == -1;
+      sink.flow(one, flow, place);
     }
     return count > 0;
   }

@@ -41,6 +41,9 @@ final class RouterFacts {
   /** Whether packets pass several selectors in turn, so that no one selector's rate is theirs. */
   boolean chainsSelectors;
 
+  /** Whether options in any domain have stated the rate of an interface. */
+  boolean ratesAreByInterface;
+
   boolean exportsIpv6;
 
   private boolean namesInterfaces;

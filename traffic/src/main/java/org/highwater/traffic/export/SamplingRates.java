@@ -50,6 +50,24 @@ final class SamplingRates {
           Element.SAMPLE_POPULATION,
           Element.SAMPLING_PROBABILITY);
 
+  /** All the elements by which a record can say how it was sampled, its sampler's name apart. */
+  private static final List<Element> OF_SAMPLING =
+      List.of(
+          Element.SAMPLING_INTERVAL,
+          Element.SAMPLING_ALGORITHM,
+          Element.SAMPLER_MODE,
+          Element.SAMPLER_INTERVAL,
+          Element.SELECTOR_ALGORITHM,
+          Element.PACKET_INTERVAL,
+          Element.PACKET_SPACE,
+          Element.TIME_SPACE,
+          Element.SAMPLE_SIZE,
+          Element.SAMPLE_POPULATION,
+          Element.SAMPLING_PROBABILITY,
+          Element.FLOW_SELECTOR_ALGORITHM,
+          Element.FLOW_SPACING,
+          Element.FLOW_TIME_SPACING);
+
   private static class Statement {
     int rate = UNSTATED_RATE;
     long statedMs;
@@ -162,6 +180,7 @@ final class SamplingRates {
     } else if (options.has(Element.INGRESS_INTERFACE)) {
       long ingress = options.value(Element.INGRESS_INTERFACE);
       interfacesAreNamed |= ingress != 0;
+      router.ratesAreByInterface = true;
       put(byInterface, ingress, rate, unanimous, sink);
     } else if (options.has(Element.TEMPLATE_ID)) {
       put(byTemplate, options.value(Element.TEMPLATE_ID), rate, null, sink);
@@ -220,6 +239,16 @@ final class SamplingRates {
         unanimous.remove(each.rate);
       }
     }
+  }
+
+  /**
+   * The elements of a template on which a record's rate can depend, besides its input if {@link
+   * RouterFacts#ratesAreByInterface}.
+   */
+  static Element[] deciding(Template template) {
+    return Stream.concat(OF_SAMPLING.stream(), Stream.of(Element.SELECTOR_ID, Element.SAMPLER_ID))
+        .filter(template::has)
+        .toArray(Element[]::new);
   }
 
   /**

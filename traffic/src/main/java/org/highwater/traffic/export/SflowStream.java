@@ -2,6 +2,7 @@ package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
@@ -47,6 +48,7 @@ final class SflowStream implements ExportStream {
 
   private final Counters counters;
   private final Samplers samplers = new Samplers();
+  private final FlowSample sample = new FlowSample();
   private final PacketRecords packets;
   private final UptimeLag lag = new UptimeLag();
   private final RecordBatch one;
@@ -123,13 +125,15 @@ final class SflowStream implements ExportStream {
     if (lag.changed((int) xdr.u32(), sink.earliestArrivalMs(), sink.latestArrivalMs())) {
       sink.lose(Counter.EXPORTER_STALLS);
     }
+    BooleanSupplier onlyIngress = () -> sink.mayAssume(StatedFact.SAMPLES_PACKETS_ONCE);
     boolean traffic = false;
     for (long samples = xdr.u32(); samples > 0; samples--) {
       long type = xdr.u32();
       int outer = xdr.enter();
       if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
         traffic = true;
-        readSample(FlowSample.read(xdr, type == EXPANDED_FLOW_SAMPLE), xdr, sink);
+        sample.read(xdr, type == EXPANDED_FLOW_SAMPLE);
+        readSample(xdr, onlyIngress, sink);
       } else if (type == COUNTER_SAMPLE || type == EXPANDED_COUNTER_SAMPLE) {
         PortCounters port = PortCounters.read(xdr, type == EXPANDED_COUNTER_SAMPLE);
         if (port != null) {
@@ -181,8 +185,8 @@ final class SflowStream implements ExportStream {
     return Epochs.at(sink.latestArrivalMs()) == declaredEpoch ? declaredSamples : 0;
   }
 
-  private void readSample(FlowSample sample, Xdr records, ExportSink sink) {
-    int rate = sample.rate() > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) sample.rate();
+  private void readSample(Xdr records, BooleanSupplier onlyIngress, ExportSink sink) {
+    int rate = sample.rate > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) sample.rate;
     Samplers.Gap gap = samplers.follow(sample, sequenceBreaks, sink.earliestArrivalMs());
     declare(gap, sink);
     if (!directions.hasNamedAnInput() && sample.isFromProbe()) {
@@ -190,20 +194,18 @@ final class SflowStream implements ExportStream {
     } else if (!directions.hasNamedAnInput() && sample.inputPort() != 0) {
       sink.fromRouter();
     }
-    Outcome outcome = packets.read(records.copy());
+    long first = records.mark();
+    Outcome outcome = packets.read(records);
     if (one.size > 0) {
-      GatewayRecord.read(records.copy(), one);
+      records.reset(first);
+      GatewayRecord.read(records, one);
+      records.reset(first);
       if (sample.knowsItsOutput()) {
         one.setLast(Field.OUT_IF, sample.outputPort());
       }
     }
     one.inIf[0] = (int) sample.inputPort();
-    Direction direction =
-        directions.of(
-            sample,
-            packets,
-            sink.latestArrivalMs(),
-            () -> sink.mayAssume(StatedFact.SAMPLES_PACKETS_ONCE));
+    Direction direction = directions.of(sample, packets, sink.latestArrivalMs(), onlyIngress);
     if (outcome == Outcome.NOT_IP && direction != Direction.REFUTING) {
       // It is counted in neither direction.
       pass(outcome, one, rate, counters, sink);

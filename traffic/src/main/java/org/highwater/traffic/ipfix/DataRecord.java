@@ -1,8 +1,43 @@
 package org.highwater.traffic.ipfix;
 
-/** One record of IPFIX or NetFlow v9. It can be read until its template locates the next. */
-@SuppressWarnings("ArrayRecordComponent") // It is a view of a datagram, and is never compared.
-public record DataRecord(Template template, byte[] bytes, int at) {
+/** A cursor over the records of one set of IPFIX or NetFlow v9. It begins before the first. */
+public final class DataRecord {
+  private final Template template;
+  private final byte[] bytes;
+  private final int setEnd;
+  private int at;
+  private int end;
+
+  public DataRecord(Template template, byte[] bytes, int setStart, int setEnd) {
+    this.template = template;
+    this.bytes = bytes;
+    this.setEnd = setEnd;
+    end = setStart;
+  }
+
+  /** Moves to the next record, unless only padding is left. */
+  public boolean next() {
+    at = end;
+    if (at + template.shortestRecord() > setEnd) {
+      return false;
+    }
+    end = template.locate(bytes, at, setEnd);
+    return true;
+  }
+
+  public Template template() {
+    return template;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Where the record begins, or after the last, the padding. */
+  public int at() {
+    return at;
+  }
+
   public boolean has(Element element) {
     return template.has(element);
   }

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.query.Field;
 import org.highwater.traffic.decode.StreamDecoder;
 
@@ -61,15 +60,13 @@ final class FixedLayout {
     packetsMask = template.mask(Element.PACKETS);
     octetsMask = template.mask(Element.BYTES);
     hasInput = template.has(Element.INGRESS_INTERFACE);
-    int shown = UnknownFields.NONE;
     for (Field field : Field.COLUMNS) {
       Element element = field.isRouting() ? Element.of(field, false) : Element.INGRESS_INTERFACE;
       if (template.has(element)) {
         columns.add(new Column(field, template.word(element), template.mask(element)));
-        shown |= field.isRouting() ? UnknownFields.bitOf(field) : UnknownFields.NONE;
       }
     }
-    routingShown = (byte) shown;
+    routingShown = template.routingShown(/* reverse= */ false);
   }
 
   /** Appends records until the set or the batch ends or one is damaged; returns where it got to. */

@@ -23,13 +23,18 @@ public final class RepeatedStartDetector {
   private final long[] flows = new long[SLOTS];
   private final long[] exportedMs = new long[SLOTS];
 
+  /** Whether a record of this length can be proof. Others need not be hashed or observed. */
+  public static boolean follows(long durationMs) {
+    return durationMs >= SHORTEST_MS;
+  }
+
   /**
    * Takes a record, and says whether it is such proof.
    *
    * @param flow a hash of its key and its start
    */
   public boolean observe(long flow, long durationMs, long endMs, long arrivalMs) {
-    if (durationMs < SHORTEST_MS) {
+    if (!follows(durationMs)) {
       return false;
     }
     int slot = Math.floorMod(flow, SLOTS);

@@ -53,16 +53,25 @@ public final class StampResolution {
    * @return whether it shows that earlier flows were wrongly taken to have finer times
    */
   public boolean observe(long start, long end, boolean uptimes, boolean atExport, long arrivalMs) {
+    if (fine && sawFraction) {
+      // Nothing can undo this proof.
+      return false;
+    }
     phaseMs = phaseMs == UNSEEN ? Math.floorMod(start, SECOND_MS) : phaseMs;
-    sawFraction |= Math.floorMod(end - start + SLEW_MS, SECOND_MS) > 2 * SLEW_MS;
-    long seconds = (end - start + SLEW_MS) / SECOND_MS;
-    // A flow that is cut as it is sent has the length of the exporter's timer.
-    lengths |= seconds > 0 && !atExport ? 1L << seconds : 0;
+    int endPhaseMs = Math.floorMod(end, SECOND_MS);
+    int startPhaseMs = endPhaseMs;
+    if (start != end) {
+      startPhaseMs = Math.floorMod(start, SECOND_MS);
+      sawFraction |= Math.floorMod(end - start + SLEW_MS, SECOND_MS) > 2 * SLEW_MS;
+      long seconds = (end - start + SLEW_MS) / SECOND_MS;
+      // A flow that is cut as it is sent has the length of the exporter's timer.
+      lengths |= seconds > 0 && !atExport ? 1L << seconds : 0;
+    }
     // Uptimes wrap at 32 bits.
     int advanceMs = newestEnd == Long.MIN_VALUE ? 1 : (int) (end - newestEnd);
-    if (Math.floorMod(start, SECOND_MS) != phaseMs || Math.floorMod(end, SECOND_MS) != phaseMs) {
+    if (startPhaseMs != phaseMs || endPhaseMs != phaseMs) {
       fine = true;
-      phaseMs = Math.floorMod(end, SECOND_MS);
+      phaseMs = endPhaseMs;
       stampsInPhase = 0;
       newestInPhase = end;
     } else if (end > newestInPhase && stampsInPhase < LAPSE_STAMPS) {

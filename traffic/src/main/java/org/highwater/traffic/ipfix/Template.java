@@ -57,8 +57,19 @@ public final class Template {
   private final long scopeKind;
   private final boolean chainsSelectors;
 
-  /** Of the record last located. */
+  private final boolean hasV4;
+  private final boolean hasV6;
+  private final boolean describesTraffic;
+
+  /** The {@link UnknownFields} bits of the routing fields that it has, forwards and in reverse. */
+  private final byte routingShown;
+
+  private final byte reverseRoutingShown;
+
+  // Of the record last located.
   private int scopeBytes;
+  private boolean isSoftflowds;
+  private boolean isPmaccts;
 
   /**
    * @param elements of each field, null where it is not read
@@ -92,7 +103,18 @@ public final class Template {
     this.shortestRecord = offset;
     this.elements = varies ? elements : null;
     this.lengths = varies ? lengths : null;
-    boolean usual = !varies && describesTraffic() && has(Element.END_MS) && hasV4() != hasV6();
+    hasV4 = has(Element.SRC_V4) && has(Element.DST_V4);
+    hasV6 = has(Element.SRC_V6) && has(Element.DST_V6);
+    describesTraffic =
+        !options
+            && (hasV4 || hasV6)
+            && has(Element.PROTO)
+            && has(Element.PACKETS)
+            && has(Element.BYTES);
+    routingShown = routingShown(/* reverse= */ false);
+    reverseRoutingShown = routingShown(/* reverse= */ true);
+    recognizeProbe();
+    boolean usual = !varies && describesTraffic && has(Element.END_MS) && hasV4 != hasV6;
     this.fixed = usual ? new FixedLayout(this) : null;
   }
 
@@ -101,7 +123,7 @@ public final class Template {
   }
 
   public boolean has(Element element) {
-    return mask(element) != 0;
+    return mask[element.ordinal()] != 0;
   }
 
   public boolean has32Bits(Element element) {
@@ -110,11 +132,7 @@ public final class Template {
 
   /** Whether its records have all that a traffic record needs, the time apart. */
   public boolean describesTraffic() {
-    return !options
-        && (hasV4() || hasV6())
-        && has(Element.PROTO)
-        && has(Element.PACKETS)
-        && has(Element.BYTES);
+    return describesTraffic;
   }
 
   /**
@@ -133,12 +151,7 @@ public final class Template {
    * announce that probe over NetFlow v9, and over IPFIX they may not have been heard.
    */
   public boolean isSoftflowds() {
-    // Two addresses, two times of 4 or 8 bytes each, counts, interfaces, direction and reason.
-    int reasonEnd = word(Element.END_REASON) + 8 - (hasV6() ? 32 : 8);
-    return (id & ~1) == (hasV6() ? 2048 : 1024)
-        && (reasonEnd == 26 || reasonEnd == 34)
-        && word(Element.DIRECTION) == word(Element.END_REASON) - 1
-        && word(Element.EGRESS_INTERFACE) == word(Element.END_REASON) - 2;
+    return isSoftflowds;
   }
 
   /**
@@ -146,11 +159,24 @@ public final class Template {
    * times.
    */
   public boolean isPmaccts() {
-    return (id & ~1) == (hasV6() ? 2048 : 1024)
-        && has(Element.IP_VERSION)
-        && word(Element.IP_VERSION) == word(Element.PACKETS) + 1
-        && word(Element.DIRECTION) == word(Element.EGRESS_INTERFACE) + 1
-        && word(Element.DIRECTION) == word(Element.IP_VERSION) + 9;
+    return isPmaccts;
+  }
+
+  private void recognizeProbe() {
+    boolean numbered = (id & ~1) == (hasV6 ? 2048 : 1024);
+    // Two addresses, two times of 4 or 8 bytes each, counts, interfaces, direction and reason.
+    int reasonEnd = word(Element.END_REASON) + 8 - (hasV6 ? 32 : 8);
+    isSoftflowds =
+        numbered
+            && (reasonEnd == 26 || reasonEnd == 34)
+            && word(Element.DIRECTION) == word(Element.END_REASON) - 1
+            && word(Element.EGRESS_INTERFACE) == word(Element.END_REASON) - 2;
+    isPmaccts =
+        numbered
+            && has(Element.IP_VERSION)
+            && word(Element.IP_VERSION) == word(Element.PACKETS) + 1
+            && word(Element.DIRECTION) == word(Element.EGRESS_INTERFACE) + 1
+            && word(Element.DIRECTION) == word(Element.IP_VERSION) + 9;
   }
 
   /** Whether its options are about the whole exporting device, and not one domain of it. */
@@ -286,7 +312,7 @@ public final class Template {
     if ((packetCount | byteCount) < 0) {
       throw new MalformedInputException(at, "a record counts 2^63 or more");
     }
-    boolean v6 = hasV6() && (!hasV4() || isOuterV6(bytes, at));
+    boolean v6 = hasV6 && (!hasV4 || isOuterV6(bytes, at));
     long header =
         Header.of(
             v6,
@@ -308,12 +334,23 @@ public final class Template {
   }
 
   private void readRouting(byte[] bytes, int at, boolean reverse, RecordBatch batch) {
-    for (Field field : Field.ROUTING) {
-      Element element = Element.of(field, reverse);
-      if (has(element)) {
-        batch.setLast(field, value(element, bytes, at));
-      }
+    byte shown = reverse ? reverseRoutingShown : routingShown;
+    if (shown != UnknownFields.NONE) {
+      int row = batch.size - 1;
+      batch.routingShown[row] = shown;
+      batch.srcAs[row] = (int) value(reverse ? Element.DST_AS : Element.SRC_AS, bytes, at);
+      batch.dstAs[row] = (int) value(reverse ? Element.SRC_AS : Element.DST_AS, bytes, at);
+      batch.outIf[row] =
+          (int) value(reverse ? Element.INGRESS_INTERFACE : Element.EGRESS_INTERFACE, bytes, at);
     }
+  }
+
+  byte routingShown(boolean reverse) {
+    int shown = UnknownFields.NONE;
+    for (Field field : Field.ROUTING) {
+      shown |= has(Element.of(field, reverse)) ? UnknownFields.bitOf(field) : UnknownFields.NONE;
+    }
+    return (byte) shown;
   }
 
   /** Roughly the bytes of memory that it takes. */
@@ -321,12 +358,8 @@ public final class Template {
     return 800 + (lengths == null ? 0 : 8 * lengths.length);
   }
 
-  boolean hasV4() {
-    return has(Element.SRC_V4) && has(Element.DST_V4);
-  }
-
   public boolean hasV6() {
-    return has(Element.SRC_V6) && has(Element.DST_V6);
+    return hasV6;
   }
 
   /** The offset in a record of the 8 bytes that end with this element. */
@@ -401,6 +434,7 @@ public final class Template {
       at += length;
       scopeBytes = i < scopes ? at - start : scopeBytes;
     }
+    recognizeProbe();
     return at;
   }
 

@@ -12,6 +12,8 @@ public final class EpochLossTracker {
   /** Ten minutes: far longer than a switch may trail and still be of use. */
   private static final int REMEMBERED_EPOCHS = 120;
 
+  private static final int RING_EPOCHS = 2 * REMEMBERED_EPOCHS;
+
   /**
    * These show only that records of flows have not come in time. Those that have come are right.
    */
@@ -45,7 +47,7 @@ public final class EpochLossTracker {
     }
   }
 
-  private final Entry[] ring = new Entry[2 * REMEMBERED_EPOCHS];
+  private final Entry[] ring = new Entry[RING_EPOCHS];
   private long incompleteThrough;
   private long mayOverstateThrough;
   private Counter lastingGap;
@@ -232,12 +234,12 @@ public final class EpochLossTracker {
   }
 
   private Entry find(long epoch) {
-    Entry entry = ring[Math.floorMod(epoch, ring.length)];
+    Entry entry = ring[Math.floorMod(epoch, RING_EPOCHS)];
     return entry.epoch == epoch ? entry : new Entry(epoch);
   }
 
   private Entry entry(long epoch) {
-    int at = Math.floorMod(epoch, ring.length);
+    int at = Math.floorMod(epoch, RING_EPOCHS);
     if (ring[at].epoch != epoch) {
       markIncompleteThrough(ring[at].epoch, Counter.LISTENER_STALLS);
       ring[at] = new Entry(epoch);

@@ -9,7 +9,7 @@ import org.highwater.core.time.Epochs;
  * is exported, which is some seconds before the switch may measure it. Its owner guards it.
  */
 final class HeldTotals {
-  /** As many as the buffer can span. */
+  /** As many as the buffer can span, and a power of two. */
   private static final int EPOCHS = 64;
 
   /** An epoch's beginning is scaled up by at most two, as a switch does when its traffic surges. */
@@ -31,7 +31,7 @@ final class HeldTotals {
 
   void add(long timeMs, long packets, long bytes) {
     long epoch = Epochs.at(timeMs);
-    int place = Math.floorMod(epoch, EPOCHS);
+    int place = (int) epoch & EPOCHS - 1;
     if (ring[place].epoch != epoch) {
       ring[place] = new Totals();
       ring[place].epoch = epoch;

@@ -21,6 +21,15 @@ public final class RecentMaximum {
   }
 
   public void add(long value, long nowMs) {
+    // Within one moment, only a window that has just had its 16 values can end.
+    if (nowMs != lastMs || presentCount <= WINDOW_VALUES) {
+      moveTo(nowMs);
+    }
+    present = Math.max(present, value);
+    presentCount++;
+  }
+
+  private void moveTo(long nowMs) {
     if (count() == 0) {
       presentFromMs = nowMs;
       earlierFromMs = nowMs;
@@ -32,8 +41,6 @@ public final class RecentMaximum {
       presentCount = 0;
       presentFromMs = nowMs;
     }
-    present = Math.max(present, value);
-    presentCount++;
     lastMs = nowMs;
   }
 

@@ -1,12 +1,12 @@
 package org.highwater.traffic.live;
 
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collections;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
+import org.highwater.traffic.packet.IpParser;
 
 /** Remembers the {@link UnknownFields} of a live input's recent epochs. Its owner guards it. */
 public final class UnknownFieldTracker {
@@ -16,16 +16,13 @@ public final class UnknownFieldTracker {
   /** Far more than a switch may trail by. */
   private static final int MAX_EPOCHS = 1_024;
 
-  /** IPv6's hop-by-hop, routing, fragment, authentication and destination options headers. */
-  private static final Set<Integer> EXTENSION_HEADERS = Set.of(0, 43, 44, 51, 60);
-
   private static final class Entry {
     int unknown;
     int lacking;
     InputLoss partlyRead = InputLoss.NONE;
   }
 
-  private final NavigableMap<Long, Entry> entries = new TreeMap<>();
+  private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
 
   /** Any field may have been unknown in this epoch and before it. */
   private long forgottenEpoch = Long.MIN_VALUE;
@@ -72,7 +69,7 @@ public final class UnknownFieldTracker {
   public static int unreadByExporter(long header, boolean mayBeFragment) {
     int proto = Header.proto(header);
     boolean noPorts = Header.srcPort(header) == 0 && Header.dstPort(header) == 0;
-    if (Header.isV6(header) && EXTENSION_HEADERS.contains(proto)) {
+    if (Header.isV6(header) && IpParser.isExtension(proto)) {
       return UnknownFields.ALL;
     }
     // Many routers do not read the ports of SCTP.
@@ -93,8 +90,9 @@ public final class UnknownFieldTracker {
 
   /** The fields that flow records have not shown, from ten minutes before this epoch on. */
   public int lackingAt(long epoch) {
-    return entries.tailMap(epoch - REMEMBERED_EPOCHS).values().stream()
-        .mapToInt(entry -> entry.lacking)
+    return entries.long2ObjectEntrySet().stream()
+        .filter(each -> each.getLongKey() >= epoch - REMEMBERED_EPOCHS)
+        .mapToInt(each -> each.getValue().lacking)
         .reduce(UnknownFields.NONE, (one, other) -> one | other);
   }
 
@@ -106,8 +104,10 @@ public final class UnknownFieldTracker {
 
   private Entry entry(long epoch) {
     if (entries.size() > MAX_EPOCHS) {
-      forgottenEpoch = Math.max(forgottenEpoch, entries.pollFirstEntry().getKey());
+      long oldest = Collections.min(entries.keySet());
+      entries.remove(oldest);
+      forgottenEpoch = Math.max(forgottenEpoch, oldest);
     }
-    return entries.computeIfAbsent(epoch, unused -> new Entry());
+    return entries.computeIfAbsent(epoch, (long unused) -> new Entry());
   }
 }

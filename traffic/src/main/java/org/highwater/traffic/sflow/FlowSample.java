@@ -2,26 +2,35 @@ package org.highwater.traffic.sflow;
 
 /**
  * What a flow sample says before its packet. The sampler and both interfaces have a type in their
- * upper 32 bits, which is 0 for an ifIndex.
- *
- * @param number counts the samples of its sampler
- * @param pool counts the packets that the sampler could have picked
- * @param drops counts the samples that the agent took, but had no room to send
+ * upper 32 bits, which is 0 for an ifIndex. One object takes each sample of a stream in turn.
  */
-public record FlowSample(
-    int number, long sampler, long rate, int pool, long drops, long input, long output) {
+public final class FlowSample {
   /** The input of a packet that the device itself sent. pmacct gives it to every packet. */
   static final long NO_INTERFACE = 0x3FFF_FFFF;
 
-  public static FlowSample read(Xdr xdr, boolean expanded) {
-    return new FlowSample(
-        (int) xdr.u32(),
-        expanded ? xdr.i64() : expand(xdr.u32(), 24),
-        xdr.u32(),
-        (int) xdr.u32(),
-        xdr.u32(),
-        expanded ? xdr.i64() : expand(xdr.u32(), 30),
-        expanded ? xdr.i64() : expand(xdr.u32(), 30));
+  /** Counts the samples of its sampler. */
+  int number;
+
+  long sampler;
+  public long rate;
+
+  /** Counts the packets that the sampler could have picked. */
+  int pool;
+
+  /** Counts the samples that the agent took, but had no room to send. */
+  long drops;
+
+  long input;
+  long output;
+
+  public void read(Xdr xdr, boolean expanded) {
+    number = (int) xdr.u32();
+    sampler = expanded ? xdr.i64() : expand(xdr.u32(), 24);
+    rate = xdr.u32();
+    pool = (int) xdr.u32();
+    drops = xdr.u32();
+    input = expanded ? xdr.i64() : expand(xdr.u32(), 30);
+    output = expanded ? xdr.i64() : expand(xdr.u32(), 30);
   }
 
   private static long expand(long word, int indexBits) {

@@ -1,9 +1,8 @@
 package org.highwater.traffic.sflow;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -21,7 +20,7 @@ public final class PortBalances {
   private record Pending(long index, PortBalance port, PortBalance.Reading reading) {}
 
   private final EdgeInterfaces edges;
-  private final Map<Long, PortBalance> ports = new HashMap<>();
+  private final Long2ObjectOpenHashMap<PortBalance> ports = new Long2ObjectOpenHashMap<>();
   private final Queue<Pending> pending = new ArrayDeque<>();
   private final NavigableMap<Long, String> faults = new TreeMap<>();
   private long watchedFromMs;
@@ -56,10 +55,10 @@ public final class PortBalances {
    * Takes a sample from ingress. One from a bundle's member counts for the member and the bundle.
    */
   void sampled(FlowSample sample, long packetBytes) {
-    coarsestRate = Math.max(coarsestRate, sample.rate());
-    credit(sample.inputPort(), sample.rate(), packetBytes);
-    if (sample.sampler() != sample.input() && !sample.wasTakenAtItsOutput()) {
-      credit(sample.sampler(), sample.rate(), packetBytes);
+    coarsestRate = Math.max(coarsestRate, sample.rate);
+    credit(sample.inputPort(), sample.rate, packetBytes);
+    if (sample.sampler != sample.input && !sample.wasTakenAtItsOutput()) {
+      credit(sample.sampler, sample.rate, packetBytes);
     }
   }
 
@@ -77,7 +76,7 @@ public final class PortBalances {
 
   /** Takes a sample that may or may not be from ingress. */
   void mayHaveSampled(FlowSample sample) {
-    if (port(sample.sampler()) != null || port(sample.inputPort()) != null) {
+    if (port(sample.sampler) != null || port(sample.inputPort()) != null) {
       lostSamples++;
     }
   }
@@ -85,7 +84,7 @@ public final class PortBalances {
   /** Follows a port beneath an edge interface, whether or not it is listed itself. */
   void isBeneath(long index, long upper) {
     if (edges.contains(upper) && ports.size() < Samplers.MAX_SAMPLERS) {
-      ports.computeIfAbsent(index, unused -> new PortBalance(nowMs));
+      ports.computeIfAbsent(index, (long unused) -> new PortBalance(nowMs));
     }
   }
 
@@ -143,10 +142,14 @@ public final class PortBalances {
   }
 
   private @Nullable PortBalance port(long index) {
-    boolean followed =
-        FlowSample.isIndex(index) && edges.contains(index) && ports.size() < Samplers.MAX_SAMPLERS;
-    return followed
-        ? ports.computeIfAbsent(index, unused -> new PortBalance(watchedFromMs))
-        : ports.get(index);
+    PortBalance port = ports.get(index);
+    if (port == null
+        && FlowSample.isIndex(index)
+        && edges.contains(index)
+        && ports.size() < Samplers.MAX_SAMPLERS) {
+      port = new PortBalance(watchedFromMs);
+      ports.put(index, port);
+    }
+    return port;
   }
 }

@@ -3,6 +3,7 @@ package org.highwater.traffic.sflow;
 import static org.highwater.traffic.sflow.FlowSample.NO_INTERFACE;
 import static org.highwater.traffic.sflow.FlowSample.isIndex;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -82,14 +83,14 @@ public final class SampleDirections {
     double ingressCredit;
 
     void entered(FlowSample sample) {
-      ingressRate = sample.rate();
+      ingressRate = sample.rate;
       ingressCredit = 1;
     }
   }
 
   private final EdgeInterfaces edges;
   private final PortBalances balances;
-  private final Map<Long, Port> ports = new HashMap<>();
+  private final Long2ObjectOpenHashMap<Port> ports = new Long2ObjectOpenHashMap<>();
   private final Map<Link, Long> linkedUntilMs = new HashMap<>();
   private long nowMs;
   private boolean namedAnInput;
@@ -125,7 +126,7 @@ public final class SampleDirections {
   public Direction of(
       FlowSample sample, PacketRecords packet, long arrivalMs, BooleanSupplier onlyIngress) {
     nowMs = arrivalMs;
-    long input = sample.input();
+    long input = sample.input;
     namedAnInput |= sample.inputPort() != 0;
     Side side = sideOf(sample, onlyIngress);
     if (side == Side.INPUT) {
@@ -158,34 +159,35 @@ public final class SampleDirections {
   }
 
   private Side sideOf(FlowSample sample, BooleanSupplier onlyIngress) {
-    long sampler = sample.sampler();
-    Port input = port(sample.input());
-    if (isIndex(sampler) && sampler == sample.input()) {
+    long sampler = sample.sampler;
+    Port input = port(sample.input);
+    if (isIndex(sampler) && sampler == sample.input) {
       input.samplesItselfUntilMs = nowMs + REMEMBERED_MS;
     }
-    boolean takenForAnother = sampler != sample.input() && nowMs >= input.samplesItselfUntilMs;
+    boolean takenForAnother = sampler != sample.input && nowMs >= input.samplesItselfUntilMs;
     if (takenForAnother
         && !input.isEthernet
         && sample.inputPort() != 0
         && !sample.wasTakenAtItsOutput()
         && isEthernet(sampler)
-        && isEthernet(sample.output())) {
-      link(sampler, sample.input());
+        && isEthernet(sample.output)) {
+      link(sampler, sample.input);
     }
-    boolean atInput =
-        (sampler == sample.input() || takenForAnother) && isAt(sampler, sample.input());
-    boolean atOutput = isAt(sampler, sample.output());
-    if (atInput && !atOutput && (sampler == sample.input() || !mayBeAbove(sample.outputPort()))) {
+    boolean atInput = (sampler == sample.input || takenForAnother) && isAt(sampler, sample.input);
+    boolean atOutput = isAt(sampler, sample.output);
+    if (atInput && !atOutput && (sampler == sample.input || !mayBeAbove(sample.outputPort()))) {
       input.entered(sample);
-      port(sampler).entered(sample);
+      if (sampler != sample.input) {
+        port(sampler).entered(sample);
+      }
       return Side.INPUT;
     }
-    if (sample.output() == NO_INTERFACE) {
+    if (sample.output == NO_INTERFACE) {
       // A packet for the device itself never leaves.
       return Side.INPUT;
     }
     // The device's own packets have no input, and so do those whose input it has forgotten.
-    boolean leaving = atOutput && !atInput && sample.input() != NO_INTERFACE;
+    boolean leaving = atOutput && !atInput && sample.input != NO_INTERFACE;
     if (!(leaving && sample.wasTakenAtItsOutput())
         && nowMs >= refutedUntilMs
         && onlyIngress.getAsBoolean()) {
@@ -212,7 +214,8 @@ public final class SampleDirections {
   private boolean isAt(long sampler, long index) {
     return isIndex(sampler)
         && (sampler == index
-            || nowMs < linkedUntilMs.getOrDefault(new Link(sampler, index), Long.MIN_VALUE));
+            || (!linkedUntilMs.isEmpty()
+                && nowMs < linkedUntilMs.getOrDefault(new Link(sampler, index), Long.MIN_VALUE)));
   }
 
   /** Whether this output may be a subinterface or bundle of any port, for all that is known. */
@@ -222,28 +225,30 @@ public final class SampleDirections {
 
   /** A device's own packets come in by no port, so a port's sampler sees them only leaving. */
   private Direction withoutInput(FlowSample sample) {
-    if (sample.input() == NO_INTERFACE && sample.wasTakenAtItsOutput()) {
+    if (sample.input == NO_INTERFACE && sample.wasTakenAtItsOutput()) {
       return Direction.ELSEWHERE;
     }
-    return namedAnInput && sample.input() >>> 32 == 0
-        ? Direction.NO_INPUT
-        : Direction.UNUSABLE_INPUT;
+    return namedAnInput && sample.input >>> 32 == 0 ? Direction.NO_INPUT : Direction.UNUSABLE_INPUT;
   }
 
   /** Takes a sample from egress, and says whether its input port has had its turn at the packet. */
   private boolean isSampledOnIngress(FlowSample sample, boolean unicast) {
-    Port port = port(sample.input());
+    Port port = port(sample.input);
     int limit = unicast ? MAX_UNICAST_ONLY_LEAVING : MAX_FLOODED_ONLY_LEAVING;
     // A finer sampler on egress takes more samples for each one from ingress.
-    port.ingressCredit -=
-        Math.min(1, (double) sample.rate() / Math.max(1, port.ingressRate)) / limit;
+    port.ingressCredit -= Math.min(1, (double) sample.rate / Math.max(1, port.ingressRate)) / limit;
     return port.ingressCredit > 0;
   }
 
   /** Beyond the limit nothing is remembered, so samples from egress spoil their epochs. */
   private Port port(long index) {
-    return ports.size() < MAX_PORTS
-        ? ports.computeIfAbsent(index, unused -> new Port())
-        : ports.getOrDefault(index, new Port());
+    Port port = ports.get(index);
+    if (port == null) {
+      port = new Port();
+      if (ports.size() < MAX_PORTS) {
+        ports.put(index, port);
+      }
+    }
+    return port;
   }
 }

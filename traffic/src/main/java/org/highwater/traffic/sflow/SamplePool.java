@@ -60,9 +60,13 @@ final class SamplePool {
     }
     Finding finding = Finding.NONE;
     if (comparable) {
-      boolean tooFew = isShort(packets, rate);
-      boolean tooMany = hasSurplus(packets, rate);
-      finding = new Finding(coarse ? 0 : lostInBurst(packets, rate), tooFew || tooMany);
+      double due = (double) packets / rate;
+      boolean tooFew = isShort(due);
+      boolean tooMany = hasSurplus(packets, due);
+      long lost = coarse ? 0 : lostInBurst(due, rate);
+      if (lost != 0 || tooFew || tooMany) {
+        finding = new Finding(lost, tooFew || tooMany);
+      }
     }
     lastPool = pool;
     lastRate = rate;
@@ -72,8 +76,8 @@ final class SamplePool {
   }
 
   /** Where every packet is a sample, no shortfall is chance. */
-  private long lostInBurst(int packets, long rate) {
-    double missing = (double) packets / rate - accounted;
+  private long lostInBurst(double due, long rate) {
+    double missing = due - accounted;
     burst = Math.max(0, burst + missing - accounted * BURST_ALLOWED_PART);
     lostInBurst = burst > 0 ? lostInBurst + missing : 0;
     if (rate == 1 || burst > BURST_LIMIT) {
@@ -85,12 +89,11 @@ final class SamplePool {
     return 0;
   }
 
-  private boolean hasSurplus(int packets, long rate) {
+  private boolean hasSurplus(int packets, double due) {
     if (packets <= accounted) {
       // A pool that counts samples or datagrams, and not packets, says nothing about the rate.
       return false;
     }
-    double due = (double) packets / rate;
     surplus = Math.max(coarse ? -due : 0, surplus + accounted * (1 - ALLOWED_PARTS[0]) - due);
     if (surplus <= LIMITS[0] + accounted) {
       return false;
@@ -99,12 +102,12 @@ final class SamplePool {
     return true;
   }
 
-  private boolean isShort(int packets, long rate) {
+  private boolean isShort(double due) {
     boolean tooFew = false;
     for (int test = 0; test < LIMITS.length; test++) {
-      double missing = (double) packets / rate - accounted * (1 + ALLOWED_PARTS[test]);
+      double missing = due - accounted * (1 + ALLOWED_PARTS[test]);
       // The last step of a coarse pool is judged only at the next, when its samples have come.
-      double unjudged = coarse ? (double) packets / rate : 0;
+      double unjudged = coarse ? due : 0;
       shortfalls[test] = Math.max(0, shortfalls[test] + missing);
       // A pool that is read now and then is out by as many samples as come between two readings.
       if (shortfalls[test] - unjudged > LIMITS[test] + accounted) {

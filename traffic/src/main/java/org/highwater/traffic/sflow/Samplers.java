@@ -1,7 +1,6 @@
 package org.highwater.traffic.sflow;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.highwater.traffic.decode.Counter;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,9 @@ public final class Samplers {
       long skipped,
       long dropped,
       boolean mayBeRepeated,
-      @Nullable Counter unbounded) {}
+      @Nullable Counter unbounded) {
+    static final Gap NONE = new Gap(0, 0, 0, false, null);
+  }
 
   private static final class Sampler {
     final SamplePool pool = new SamplePool();
@@ -51,7 +52,7 @@ public final class Samplers {
   }
 
   /** The one that has been silent for longest is first. */
-  private final SequencedMap<Long, Sampler> byId = new LinkedHashMap<>(16, 0.75f, true);
+  private final Long2ObjectLinkedOpenHashMap<Sampler> byId = new Long2ObjectLinkedOpenHashMap<>();
 
   /** Whether all numbers so far fit one series for the whole sub-agent, in place of one each. */
   private boolean oneSeries = true;
@@ -64,38 +65,42 @@ public final class Samplers {
    * @param breaks changes whenever datagrams are lost
    */
   public Gap follow(FlowSample sample, long breaks, long nowMs) {
-    Sampler sampler = byId.get(sample.sampler());
+    Sampler sampler = byId.getAndMoveToLast(sample.sampler);
     Counter unbounded = null;
     int step = 1;
     if (sampler == null) {
       sampler = new Sampler();
-      sampler.drops = sample.drops();
+      sampler.drops = sample.drops;
       sampler.heardMs = nowMs;
-      unbounded = sample.drops() > 0 ? Counter.EXPORTER_DROPS : null;
-      byId.put(sample.sampler(), sampler);
-      oneSeries &= last == null || sample.number() - last.number == 1;
+      unbounded = sample.drops > 0 ? Counter.EXPORTER_DROPS : null;
+      byId.put(sample.sampler, sampler);
+      oneSeries &= last == null || sample.number - last.number == 1;
     } else {
-      step = step(sampler, sample.number());
+      step = step(sampler, sample.number);
     }
-    boolean behind = step <= 0 && step >= -MAX_OVERTAKEN && sample.number() != 1;
+    boolean behind = step <= 0 && step >= -MAX_OVERTAKEN && sample.number != 1;
     if (step < 0 && !behind) {
       unbounded = Counter.SEQUENCE_GAPS;
     }
     long skipped = Math.max(0, step - 1L);
-    long dropped = Math.max(0, sample.drops() - sampler.drops);
+    long dropped = Math.max(0, sample.drops - sampler.drops);
     SamplePool.Finding pool =
-        sampler.pool.follow(sample.pool(), sample.rate(), skipped + dropped, breaks);
-    if (pool.unbalanced() || sample.drops() < sampler.drops || sample.drops() == MAX_DROPS) {
+        sampler.pool.follow(sample.pool, sample.rate, skipped + dropped, breaks);
+    if (pool.unbalanced() || sample.drops < sampler.drops || sample.drops == MAX_DROPS) {
       unbounded = Counter.EXPORTER_DROPS;
     }
     if (byId.size() > MAX_SAMPLERS) {
       // What the forgotten sampler loses goes unseen.
-      byId.pollFirstEntry();
+      byId.removeFirst();
       unbounded = Counter.SAMPLERS_TOO_MANY;
     }
-    Gap gap = new Gap(sampler.heardMs, skipped, dropped + pool.lost(), behind, unbounded);
-    sampler.number = behind ? sampler.number : sample.number();
-    sampler.drops = sample.drops();
+    long lost = dropped + pool.lost();
+    Gap gap =
+        skipped == 0 && lost == 0 && !behind && unbounded == null
+            ? Gap.NONE
+            : new Gap(sampler.heardMs, skipped, lost, behind, unbounded);
+    sampler.number = behind ? sampler.number : sample.number;
+    sampler.drops = sample.drops;
     sampler.heardMs = nowMs;
     last = sampler;
     return gap;

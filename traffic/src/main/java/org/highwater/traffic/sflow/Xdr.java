@@ -14,11 +14,14 @@ public final class Xdr {
     this.end = length;
   }
 
-  /** Another cursor at the same place. */
-  public Xdr copy() {
-    Xdr copy = new Xdr(bytes, end);
-    copy.at = at;
-    return copy;
+  /** Says where the cursor is, and in which structure, for {@link #reset}. */
+  public long mark() {
+    return (long) end << Integer.SIZE | at;
+  }
+
+  public void reset(long mark) {
+    at = (int) mark;
+    end = (int) (mark >>> Integer.SIZE);
   }
 
   public long u32() {

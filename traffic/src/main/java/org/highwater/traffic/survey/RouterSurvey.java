@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.collector.Collector;
@@ -177,21 +176,21 @@ final class RouterSurvey {
       if (place != Place.EDGE) {
         return;
       }
-      packet(one, flow.samplingRate());
+      packet(one, flow.samplingRate);
       long endMs = one.timeMs[0] < 0 ? nowMs : one.timeMs[0];
-      long durationMs = Math.max(0, flow.durationMs());
+      long durationMs = Math.max(0, flow.durationMs);
       if (one.timeMs[0] < 0) {
         note(Counter.FRAMES_WITHOUT_TIME);
       }
-      if (flow.durationMs() == NO_TIME && one.packets[0] > 1) {
+      if (flow.durationMs == NO_TIME && one.packets[0] > 1) {
         note(Counter.RECORDS_WITHOUT_START);
       }
-      if (flow.laterMs() > 0) {
+      if (flow.laterMs > 0) {
         note(Counter.RECORDS_COARSE_TIME);
       }
       longestHoldMs = Math.max(longestHoldMs, nowMs - endMs + durationMs);
       longestIdleMs = Math.max(longestIdleMs, nowMs - endMs);
-      long key = Hashing.chain(ExportedFlow.keyHash(one), flow.startStamp());
+      long key = flow.keyAndStartHash(one);
       repeatsFlowStart |= starts.observe(key, durationMs, endMs, nowMs);
     }
 
