@@ -30,3 +30,28 @@ That code is cold: by itself on a faster machine, pricing the mix takes 1.7 s th
 - **A refresh of over 2 s passed for a loss of contact,** since one thread did both. Requests then waited for the next statistics and another refresh: 3 to 4.5 s, in a run on four starved cores. Another thread now notes the contact.
 - **A refresh of over 50 ms waits while an epoch is being published,** unless requests are waiting for it. A real storm is priced before its first close anyway, from the switches' forecasts. The gain to the merge was not measured.
 - A large fleet's statistics are read as seldom as twice an epoch, not each second. That was not measured either, and a coarser sampling rate is then seen up to 2.5 s late.
+
+## With real switches on many machines
+
+In [the second run](where-the-time-goes.md#the-second-run) a submission took 737 ms at the median and 8.2 s at the p99. It kept no time for each request, so this is read from the coordinators' profiles and from the code.
+
+| a refresh of the model | began, ms after the close | took, ms |
+| --- | --- | --- |
+| calm | 2,100 to 3,200 | 300 to 800 |
+| at a coordinator that stood by, or in a storm, where every query is priced again | 1,800 to 3,400 | 1,500 to 2,000, and once 3,300 |
+| with two of five killed | 2,000 to 4,400 | 1,500 to 3,800 |
+
+- **A refresh ran on one thread.** In a storm it reached into the next close, so requests that needed no new statistics waited for the old ones.
+- **The client went from one coordinator to the next.** A request may rightly wait 4 s, and the client gave each coordinator 2 s. The next one stood by, and first had to price every query. After the kills every survivor had requests, and refreshed in nearly every epoch. Four such attempts are 8 s.
+- **A retry of a saved query waited for statistics too,** since its key was looked up only afterwards.
+- **Statistics were passed on in slow start in every epoch,** from 16 kB to the 2 or 3 MB of a home. That is about eight batches of 160 ms, by arithmetic.
+
+| change | what it gains |
+| --- | --- |
+| A refresh unpacks, pools and prices on half of the cores, and the traffic's mix is not looked at during a merge | The same work ends sooner |
+| The Java client stays up to 6 s with a coordinator that still says it is ready. It asks within the 2 s, so a dead one costs no more than before | No coordinator is woken for nothing. Not timed |
+| A retry's key is looked up first | Not timed |
+| A large fleet keeps the window of its statistics | Not timed by itself |
+| A quota's snapshot without forecasts is made once, and not for each query of a limited token | Found by reading: each took as long as a calm refresh |
+
+**One entry for a whole batch lost.** A batch that was alone could draft for 2.5 s, to save a commit of 0.8 s. With 2,500 real switches in three sites, at a load of 100, its one commit took 1,485 ms, where two took 873 and 755. The batch took 4.6 s against 4.4, once each.

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators their API addresses. Those of the nearest site are tried first, and equals in
  *     this order
  * @param authority a PEM file of the authorities to trust for HTTPS; null for the JDK's own
- * @param attemptTimeout how long one coordinator gets to reply at first; doubles with each round
+ * @param attemptTimeout how long one coordinator gets to reply at first; doubles with each round. A
+ *     submission or an edit stays for up to 6 s with one that says it is ready
  * @param totalTimeout how long a request is retried in all
  * @param idleTimeout how long a stream may be quiet before it moves to another coordinator
  */

@@ -38,6 +38,12 @@ final class Failover {
   /** A large request gets more time, to be sent and saved at this rate. Chosen by judgement. */
   private static final int CHARS_PER_MS = 1_000;
 
+  /**
+   * Admission may wait 4 s for an epoch's statistics, and then 1.5 s for a switch. Another
+   * coordinator would wait as long, after first pricing every standing query.
+   */
+  private static final int ADMISSION_MS = 6_000;
+
   private final ClientSettings settings;
   private final HttpClient http;
   private final ClusterPin cluster;
@@ -62,8 +68,11 @@ final class Failover {
   }
 
   private boolean isReady(URI coordinator) {
+    return isReady(coordinator, settings.idleTimeout().toMillis());
+  }
+
+  private boolean isReady(URI coordinator, long timeoutMs) {
     try {
-      long timeoutMs = settings.idleTimeout().toMillis();
       return attempt(coordinator, Request.get("/readyz"), null, timeoutMs).statusCode() == 200;
     } catch (UnavailableException e) {
       return false;
@@ -94,8 +103,14 @@ final class Failover {
           throw unavailable(failures);
         }
         try {
+          long longestMs = Math.max(timeoutMs, request.isAdmission() ? ADMISSION_MS : 0);
           HttpResponse<byte[]> response =
-              attempt(coordinator, request, lastChange, Math.min(timeoutMs, leftMs));
+              attempt(
+                  coordinator,
+                  request,
+                  lastChange,
+                  Math.min(timeoutMs, leftMs),
+                  Math.min(longestMs, leftMs));
           Reply reply = new Reply(coordinator, response.statusCode(), response.body());
           while (reply.status() == 412 && reply.json().path("last_change").asLong() > lastChange) {
             lastChange = reply.json().path("last_change").asLong();
@@ -146,6 +161,14 @@ final class Failover {
    */
   HttpResponse<byte[]> attempt(
       URI coordinator, Request request, @Nullable Long lastChange, long timeoutMs) {
+    return attempt(coordinator, request, lastChange, timeoutMs, timeoutMs);
+  }
+
+  /**
+   * @param longestMs the timeout for as long as the coordinator keeps saying that it is ready
+   */
+  private HttpResponse<byte[]> attempt(
+      URI coordinator, Request request, @Nullable Long lastChange, long timeoutMs, long longestMs) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(coordinator + request.path()))
             .header("Authorization", "Bearer " + settings.token());
@@ -164,16 +187,35 @@ final class Failover {
     }
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
+    long startMs = nowMs();
+    long allowedMs = timeoutMs;
+    // The question is put in the time that the attempt has anyway, so a dead one costs no more.
+    long askingMs = Math.min(settings.idleTimeout().toMillis(), timeoutMs / 2);
     try {
-      return response.get(timeoutMs, TimeUnit.MILLISECONDS);
+      while (allowedMs < longestMs
+          && !isDoneBy(response, startMs + allowedMs - askingMs)
+          && isReady(coordinator, askingMs)) {
+        allowedMs = Math.min(longestMs, nowMs() - startMs + timeoutMs);
+      }
+      return response.get(startMs + allowedMs - nowMs(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException e) {
       response.cancel(true);
-      throw new UnavailableException("no reply in " + timeoutMs + " ms", e);
+      throw new UnavailableException("no reply in " + allowedMs + " ms", e);
     } catch (ExecutionException e) {
       throw new UnavailableException(describe(requireNonNull(e.getCause())), e.getCause());
     } catch (InterruptedException e) {
       response.cancel(true);
       throw interrupted(e);
+    }
+  }
+
+  private static boolean isDoneBy(CompletableFuture<?> response, long endMs)
+      throws ExecutionException, InterruptedException {
+    try {
+      response.get(endMs - nowMs(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException e) {
+      return false;
     }
   }
 

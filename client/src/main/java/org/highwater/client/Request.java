@@ -38,6 +38,13 @@ public record Request(
     return new Request("DELETE", path, null, null);
   }
 
+  /** Whether it submits or edits one query. */
+  boolean isAdmission() {
+    return method.equals("POST")
+        ? path.equals("/v1/queries")
+        : method.equals("PATCH") && path.startsWith("/v1/queries/");
+  }
+
   /** Escapes text for use as one segment of a path or as the value of a parameter. */
   public static String escape(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20");

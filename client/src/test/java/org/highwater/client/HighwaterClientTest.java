@@ -88,6 +88,50 @@ class HighwaterClientTest {
   }
 
   @Test
+  void aSubmissionStaysWithASlowCoordinatorThatSaysItIsReady() throws IOException {
+    AtomicReference<HttpExchange> held = new AtomicReference<>();
+    AtomicInteger questions = new AtomicInteger();
+    URI slow =
+        serve(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("POST")) {
+                held.set(exchange);
+                return;
+              }
+              begin(exchange, 200, "").close();
+              if (questions.incrementAndGet() == 3) {
+                begin(held.get(), 201, "{\"id\":\"q-1\",\"first_epoch\":7}").close();
+              }
+            });
+    assertThat(firstEpochFromThisOrTheNext(slow)).isEqualTo(7);
+  }
+
+  @Test
+  void aSubmissionLeavesASlowCoordinatorThatIsNotReady() throws IOException {
+    AtomicInteger questions = new AtomicInteger();
+    URI cutOff =
+        serve(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("GET")) {
+                questions.incrementAndGet();
+                begin(exchange, 503, "").close();
+              }
+            });
+    assertThat(firstEpochFromThisOrTheNext(cutOff)).isEqualTo(8);
+    assertThat(questions).hasValueLessThanOrEqualTo(1);
+  }
+
+  private long firstEpochFromThisOrTheNext(URI first) throws IOException {
+    URI next =
+        serve(exchange -> begin(exchange, 201, "{\"id\":\"q-1\",\"first_epoch\":8}").close());
+    ClientSettings settings =
+        ClientSettings.of(List.of(first, next), "t").withAttemptTimeout(Duration.ofSeconds(1));
+    try (var client = HighwaterClient.connect(settings)) {
+      return client.submit(QUERY).firstEpoch();
+    }
+  }
+
+  @Test
   void aListIsWaitedForBeyondTheTimeoutWhileItIsBeingSent() throws IOException {
     List<String> keys = new CopyOnWriteArrayList<>();
     AtomicBoolean asked = new AtomicBoolean();

@@ -26,6 +26,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan's standing queries hold, given one snapshot. Each is promised what it reserved for
@@ -93,6 +94,12 @@ public final class Reservations {
     }
   }
 
+  /** The model's figure for a measurement in the snapshot's epoch. */
+  private record Use(SwitchLoads today, boolean isDistinct, boolean isInside) {}
+
+  /** A measurement has a charge if it stands, and a use if it ran in the snapshot's epoch. */
+  private record Priced(long id, @Nullable Charge charge, @Nullable Use use) {}
+
   /** The charges by measurement, and their totals with the work for every record. */
   private record Ledger(
       Map<Long, Charge> charges,
@@ -143,7 +150,7 @@ public final class Reservations {
     overrun = ledger.held.all().copy().add(ledger.promised.all(), -1).highest();
   }
 
-  /** Prices every query afresh, which takes up to a millisecond for each measurement. */
+  /** Prices every query afresh, on several threads. Each measurement takes milliseconds. */
   public static Reservations of(CostModel model, TrafficSnapshot snapshot, Plan plan) {
     FilteredTrafficCache filteredTraffic = new FilteredTrafficCache(snapshot);
     SwitchLoads none = new SwitchLoads(snapshot);
@@ -162,19 +169,21 @@ public final class Reservations {
     SwitchLoads expectedInside = none.copy();
     SwitchLoads expectedOfPairs = none.copy();
     SwitchLoads heldForThose = none.copy();
-    for (long id : union(standing, ran)) {
-      List<PlannedQuery> sharing = standing.get(id);
-      if (sharing != null) {
-        charges.put(id, empty.charge(sharing));
+    // They are added up in one order, so the totals do not depend on the threads.
+    for (Priced each :
+        List.copyOf(union(standing, ran)).parallelStream()
+            .map(id -> empty.price(id, standing.get(id), ran.get(id)))
+            .toList()) {
+      Charge charge = each.charge();
+      if (charge != null) {
+        charges.put(each.id(), charge);
       }
-      List<PlannedQuery> running = ran.get(id);
-      if (running != null) {
-        SwitchLoads today = empty.today(running);
-        Charge charge = charges.get(id);
-        expected.add(today, 1);
-        expectedOfPairs.add(today, running.get(0).query().measure().isDistinct() ? 1 : 0);
-        expectedInside.add(today, empty.widestGrowth(running) >= 1 ? 1 : 0);
-        heldForThose.add(charge == null ? today : charge.held, 1);
+      Use use = each.use();
+      if (use != null) {
+        expected.add(use.today(), 1);
+        expectedOfPairs.add(use.today(), use.isDistinct() ? 1 : 0);
+        expectedInside.add(use.today(), use.isInside() ? 1 : 0);
+        heldForThose.add(charge == null ? use.today() : charge.held, 1);
       }
     }
     double widest = charges.values().stream().mapToDouble(Charge::growth).max().orElse(1);
@@ -190,6 +199,17 @@ public final class Reservations {
         plan,
         new Ledger(charges, everyRecord, promised, held),
         new ModelError(error, partOf(error, expectedInside, expected)));
+  }
+
+  private Priced price(
+      long id, @Nullable List<PlannedQuery> standing, @Nullable List<PlannedQuery> ran) {
+    return new Priced(
+        id,
+        standing == null ? null : charge(standing),
+        ran == null
+            ? null
+            : new Use(
+                today(ran), ran.get(0).query().measure().isDistinct(), widestGrowth(ran) >= 1));
   }
 
   /**

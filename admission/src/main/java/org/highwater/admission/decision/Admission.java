@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -79,6 +80,13 @@ public final class Admission implements AutoCloseable {
 
   /** With fewer statistics messages, which are those of 256 switches, nobody stands by. */
   private static final int STANDBY_MESSAGES = 768;
+
+  /**
+   * A refresh runs its parts here. On one thread it took 2 s in a storm, and so ran into the next
+   * close. The other half of the cores is left to reports. See journal/where-a-submission-waits.md.
+   */
+  private static final ForkJoinPool REFRESHING =
+      new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
 
   private final AdmissionPolicy policy;
   private final Fleet fleet;
@@ -434,12 +442,14 @@ public final class Admission implements AutoCloseable {
 
   private void refreshIfDue(List<TrafficStats> recentStats, long lookedMs) {
     double[] weights = weights(recentStats);
-    schedule.noteSampling(recentStats);
-    schedule.noteMix(recentStats);
-    long startMs = nowMs();
-    long told = lastToldEpoch(recentStats, lookedMs);
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
+    schedule.noteSampling(recentStats);
+    if (!schedule.yieldsTo(merging)) {
+      REFRESHING.submit(() -> schedule.noteMix(recentStats)).join();
+    }
+    long startMs = nowMs();
+    long told = lastToldEpoch(recentStats, lookedMs);
     boolean isEager = expectsNews && startMs - requestedMs < demandMs;
     boolean isWanted =
         waiting.stream().anyMatch(each -> each.epoch() <= told)
@@ -455,7 +465,8 @@ public final class Admission implements AutoCloseable {
 
   private void refresh(List<TrafficStats> recentStats, double[] weights, long lookedMs) {
     long startMs = nowMs();
-    policy.refresh(limited(recentStats), catalog.get());
+    OutlierLimit believed = limited(recentStats);
+    REFRESHING.submit(() -> policy.refresh(believed, catalog.get())).join();
     schedule.refreshed(weights, startMs, nowMs());
     coveredEpoch = lastToldEpoch(recentStats, lookedMs);
   }

@@ -53,6 +53,23 @@ public final class AdmissionPolicy {
     }
   }
 
+  /** The statistics of whole epochs. Their snapshot is made when a quota first needs it. */
+  private static final class WholeEpochs {
+    private final List<TrafficStats> stats;
+    private @Nullable TrafficSnapshot snapshot;
+
+    WholeEpochs(List<TrafficStats> stats) {
+      this.stats = stats;
+    }
+
+    synchronized TrafficSnapshot snapshot(DeviceSet enrolled, AdmissionSettings settings) {
+      if (snapshot == null) {
+        snapshot = new TrafficSnapshot(stats, List.of(), enrolled, settings, null);
+      }
+      return snapshot;
+    }
+  }
+
   private final AdmissionSettings settings;
   private final CostModel model = new CostModel();
   private final EnvelopeGrowth growth;
@@ -62,8 +79,8 @@ public final class AdmissionPolicy {
   private volatile @Nullable Doubt doubt;
   private volatile boolean keepsRoomForFollowUps;
 
-  /** The statistics of whole epochs, while there are forecasts beside them. Otherwise null. */
-  private volatile @Nullable List<TrafficStats> sealedIfForecast;
+  /** Null unless there are forecasts beside them. */
+  private volatile @Nullable WholeEpochs sealedIfForecast;
 
   private volatile SampledInputs newestInputs = SampledInputs.of(List.of());
 
@@ -100,7 +117,7 @@ public final class AdmissionPolicy {
     boolean hasForecasts = sealed.size() < recent.size();
     // It is set before the forecasts are used, and cleared after they are gone.
     if (hasForecasts) {
-      sealedIfForecast = sealed;
+      sealedIfForecast = new WholeEpochs(sealed);
     }
     TrafficSnapshot snapshot =
         new TrafficSnapshot(
@@ -273,12 +290,11 @@ public final class AdmissionPolicy {
    */
   public double quotaShare(Query query, Verdict verdict, Catalog catalog) {
     double assessed = shareOf(verdict.quotaCost(), catalog);
-    List<TrafficStats> sealed = sealedIfForecast;
+    WholeEpochs sealed = sealedIfForecast;
     if (sealed == null) {
       return assessed;
     }
-    TrafficSnapshot whole =
-        new TrafficSnapshot(sealed, List.of(), catalog.enrolled(), settings, null);
+    TrafficSnapshot whole = sealed.snapshot(catalog.enrolled(), settings);
     Reservations none = Reservations.of(model, whole, catalog.plan().withQueries(List.of()));
     return Math.min(
         assessed,

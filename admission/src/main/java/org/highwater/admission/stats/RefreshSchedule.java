@@ -62,9 +62,14 @@ public final class RefreshSchedule {
       return;
     }
     mixedDigest = digest;
-    mix = new TrafficMix(MIX_BUCKETS);
-    newestOf(recentStats.stream().filter(stats -> !stats.sample().isEmpty()).toList())
-        .forEach(stats -> stats.sample().forEach(mix::add));
+    // Samples are unpacked on their first use, which is here.
+    mix =
+        newestOf(recentStats.parallelStream().filter(stats -> !stats.sample().isEmpty()).toList())
+            .parallelStream()
+            .collect(
+                () -> new TrafficMix(MIX_BUCKETS),
+                (part, stats) -> stats.sample().forEach(part::add),
+                TrafficMix::addAll);
   }
 
   private static Collection<TrafficStats> newestOf(List<TrafficStats> all) {
@@ -97,7 +102,7 @@ public final class RefreshSchedule {
    *     overlap
    */
   public boolean isDue(long round, double[] weights, boolean merging, long nowMs) {
-    if (merging && tookMs >= BRIEF_MS) {
+    if (yieldsTo(merging)) {
       return false;
     }
     boolean suits = round != lastRound;
@@ -114,6 +119,11 @@ public final class RefreshSchedule {
         || Math.abs(round - refreshedRound) >= MAX_ROUNDS_APART
         || (suits && restedMs >= ROUTINE_REST_TIMES_WORK * tookMs)
         || (changed && restedMs >= MIN_REST_TIMES_WORK * tookMs);
+  }
+
+  /** Whether no refresh is due whatever the traffic, since it would delay an epoch's answers. */
+  public boolean yieldsTo(boolean merging) {
+    return merging && tookMs >= BRIEF_MS;
   }
 
   /** As {@link #isDue}, while nothing needs the snapshot. */

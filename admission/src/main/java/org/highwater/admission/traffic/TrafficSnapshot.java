@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -168,15 +170,20 @@ public final class TrafficSnapshot {
         earlier.isEmpty()
             ? List.of()
             : bySwitch.stream().map(own -> followedBy(own, earlier)).toList();
-    recordSamples = pool(bySwitch, longer, TrafficStats::sample, false);
-    flowSamples = pool(bySwitch, longer, TrafficStats::flowSample, true);
-    pairSamples = pool(bySwitch, longer, TrafficStats::pairSample, false);
+    var ofRecords = fork(() -> pool(bySwitch, longer, TrafficStats::sample, false));
+    var ofFlows = fork(() -> pool(bySwitch, longer, TrafficStats::flowSample, true));
+    var ofPairs = fork(() -> pool(bySwitch, longer, TrafficStats::pairSample, false));
+    boolean hasForecasts = bySwitch.stream().flatMap(List::stream).anyMatch(TrafficStats::forecast);
+    lastEpochs =
+        (hasForecasts ? Stream.of(false, true) : Stream.of(false))
+            .parallel()
+            .map(orForecast -> newestSample(bySwitch, orForecast))
+            .toList();
+    recordSamples = ofRecords.join();
+    flowSamples = ofFlows.join();
+    pairSamples = ofPairs.join();
     recordSample = recordSamples.recent().sample;
     flowSample = flowSamples.recent().sample;
-    lastEpochs =
-        bySwitch.stream().flatMap(List::stream).anyMatch(TrafficStats::forecast)
-            ? List.of(newestSample(bySwitch, false), newestSample(bySwitch, true))
-            : List.of(newestSample(bySwitch, false));
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
@@ -184,6 +191,10 @@ public final class TrafficSnapshot {
         Arrays.stream(switchBytes.highest)
             .map(bytes -> Math.min(settings.headroom(), LINK_BYTES / Math.max(1, bytes)))
             .toArray();
+  }
+
+  private static ForkJoinTask<PooledSample> fork(Callable<PooledSample> task) {
+    return ForkJoinTask.adapt(task).fork();
   }
 
   private static EpochSample newestSample(List<List<TrafficStats>> bySwitch, boolean orForecast) {

@@ -417,6 +417,7 @@ public final class ReportNode {
       mesh.setCatalog(catalog);
       locations.setAggregators(catalog.aggregators().size());
       ingest.setCatalog(catalog);
+      newStats.setFleetSize(catalog.enrolled().size());
       tuner.setPlan(catalog.plan());
       early.setPlan(catalog.plan());
       // A client may be waiting for the switches to hear of it.

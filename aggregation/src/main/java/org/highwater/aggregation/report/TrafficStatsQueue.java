@@ -13,7 +13,8 @@ import org.highwater.wire.message.StatsMessage;
  * Statistics messages that wait to be passed on to the peers: the latest of each switch, and its
  * latest forecast. A fleet's come all at once, and would fill a narrow link for seconds before
  * anybody knew that it was narrow. So each batch waits for the last to be acknowledged, and may be
- * twice as large, as in TCP's slow start.
+ * twice as large, as in TCP's slow start. A large fleet's links have just carried a merge, so its
+ * window is kept from one epoch to the next: starting anew took over a second in three sites.
  */
 final class TrafficStatsQueue {
   /** The statistics of so few switches are passed on even while answers are being made. */
@@ -32,6 +33,11 @@ final class TrafficStatsQueue {
   private long roomBytes;
   private long windowBytes = FIRST_BATCH_BYTES;
   private long sentMs = Long.MIN_VALUE / 2;
+  private int fleetSwitches;
+
+  void setFleetSize(int switches) {
+    fleetSwitches = switches;
+  }
 
   void add(StatsMessage stats) {
     if (stats.getClockOnly()) {
@@ -72,7 +78,10 @@ final class TrafficStatsQueue {
     }
     roomBytes -= bytes;
     sentMs = batch.isEmpty() ? sentMs : nowMs;
-    windowBytes = Math.max(FIRST_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, 2 * bytes));
+    boolean keepsWindow = fleetSwitches > FEW_SWITCHES && acknowledged;
+    windowBytes =
+        Math.max(
+            keepsWindow ? windowBytes : FIRST_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, 2 * bytes));
     return batch;
   }
 }

@@ -23,7 +23,10 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class QueriesTest extends TwoNodes {
   private static final String TEXT =
@@ -53,6 +56,28 @@ class QueriesTest extends TwoNodes {
     String other = QUERY.replace("0.2", "0.3");
     assertThat(a.send(ADMIN, "POST", "/v1/queries", other, "Idempotency-Key", "k").status())
         .isEqualTo(409);
+  }
+
+  @Test
+  @Timeout(60)
+  void aRetryOfWhatWasSavedDoesNotWaitForStatistics() {
+    Response first = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
+    long open = Epochs.at(fleet.nowMs) + 1;
+    StatsMessage.Builder busy = StatsMessage.newBuilder().setEpoch(open - 2).setRecords(1_000);
+    fleet.fixedStats =
+        List.of(
+            TrafficStatsCodec.decode(busy.setDevice(0).build()),
+            TrafficStatsCodec.decode(busy.setDevice(1).build()));
+    fleet.nowMs = Epochs.startMs(open) + Epochs.DEADLINE_MS - 1;
+    while (fleet.forecastsAsked.get() == 0) {
+      a.send(ADMIN, "POST", "/v1/queries", QUERY);
+    }
+    int asked = fleet.forecastsAsked.get();
+
+    Response retry = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
+
+    assertThat(retry.raw().body()).isEqualTo(first.raw().body());
+    assertThat(fleet.forecastsAsked).hasValue(asked);
   }
 
   @Test

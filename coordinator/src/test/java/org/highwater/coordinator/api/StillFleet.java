@@ -3,6 +3,7 @@ package org.highwater.coordinator.api;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
@@ -33,6 +34,12 @@ final class StillFleet implements Fleet {
   volatile Runnable whileListing = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
+
+  /** Unless it is empty, it takes the place of the idle switches' statistics. */
+  volatile List<TrafficStats> fixedStats = List.of();
+
+  /** Admission asks only when it decides whether a request must wait for statistics. */
+  final AtomicInteger forecastsAsked = new AtomicInteger();
 
   /** If it is set, it stands in for the two idle switches. */
   volatile Supplier<List<Device>> devices;
@@ -100,7 +107,14 @@ final class StillFleet implements Fleet {
 
   @Override
   public List<TrafficStats> recentStats() {
-    return List.of(idle(0), idle(1));
+    List<TrafficStats> fixed = fixedStats;
+    return fixed.isEmpty() ? List.of(idle(0), idle(1)) : fixed;
+  }
+
+  @Override
+  public List<Forecast> forecastsOf(long epoch) {
+    forecastsAsked.incrementAndGet();
+    return List.of();
   }
 
   private TrafficStats idle(int device) {

@@ -38,6 +38,14 @@ public final class TrafficMix {
         batch.dstLow[row]);
   }
 
+  /** The other has as many buckets. */
+  public void addAll(TrafficMix other) {
+    for (int bucket = 0; bucket < counts.length; bucket++) {
+      counts[bucket] = (char) Math.min(Character.MAX_VALUE, counts[bucket] + other.counts[bucket]);
+    }
+    rows += other.rows;
+  }
+
   private void add(long header, long srcHigh, long srcLow, long dstHigh, long dstLow) {
     boolean v6 = Header.isV6(header);
     count(Header.srcPort(header), 1);

@@ -15,6 +15,7 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.EpochTrailer;
@@ -136,6 +137,7 @@ final class PlayedSwitch implements Uplink.Owner {
         seal =
             seal.withPlan(plan.version(), plan.baseVersion())
                 .withSecret(plan.secrets().inForce(epoch).version());
+        EpochStep.ofSwitch(EpochStep.SEALED, epoch, id);
       }
       uplink.enqueue(epoch, Frame.withHead(message, epoch, seal), seal != null);
       return;

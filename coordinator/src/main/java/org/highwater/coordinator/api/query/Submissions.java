@@ -52,6 +52,13 @@ public final class Submissions {
           .map(earlier -> created(earlier.number()))
           .orElseThrow(() -> malformed);
     }
+    // A retry of what was saved needs no statistics, and must not wake a coordinator that stands
+    // by.
+    Optional<StoredQuery> earlier =
+        backend.state().queries().submittedWith(call.token().getOwner(), key);
+    if (earlier.isPresent()) {
+      return repeated(earlier.get(), query, bodyDigest(call));
+    }
     return backend.onceTrafficIsKnown(
         List.of(query.draft().effectiveFilter()), Work.PLANNING, () -> save(call, query));
   }
