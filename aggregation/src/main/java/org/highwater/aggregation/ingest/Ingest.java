@@ -468,14 +468,17 @@ public final class Ingest implements Connection.Listener {
     secondBest.describe(heartbeat);
   }
 
-  /** Takes what a peer says of its own switches. */
-  public void hearPeer(String peer, PeerHeartbeat heartbeat) {
-    BitSet atBoth = SwitchSets.read(heartbeat.getSwitches());
+  /**
+   * Takes what a peer says of its own switches. The two sets are the heartbeat's, if it has any.
+   * They seldom change, so the caller has read them already.
+   */
+  public void hearPeer(String peer, PeerHeartbeat heartbeat, BitSet atHome, BitSet keepingUp) {
     if (heartbeat.getHasSwitches()) {
-      secondBest.hear(peer, (BitSet) atBoth.clone(), heartbeat);
+      secondBest.hear(peer, atHome, keepingUp, heartbeat);
+      BitSet atBoth = (BitSet) atHome.clone();
+      atBoth.and(describedSwitches);
+      incarnations.suspect(atBoth);
     }
-    atBoth.and(describedSwitches);
-    incarnations.suspect(atBoth);
     for (HeardIncarnation news : heartbeat.getIncarnationsList()) {
       Identity from = identityOf(news.getName(), news);
       if (reasonToRefuse(from) == null) {

@@ -206,7 +206,7 @@ final class SecondBestSeals {
   }
 
   /** Takes a heartbeat that describes the peer's switches. */
-  void hear(String peer, BitSet switches, PeerHeartbeat heartbeat) {
+  void hear(String peer, BitSet switches, BitSet keepingUp, PeerHeartbeat heartbeat) {
     Home home = peers.computeIfAbsent(peer, _ -> new Home());
     home.switches = switches;
     if (clock.monotonicMs() >= home.periodEndsMs) {
@@ -214,7 +214,7 @@ final class SecondBestSeals {
       home.keptUp = home.keepingUp;
       home.keepingUp = new BitSet();
     }
-    home.keepingUp.or(SwitchSets.read(heartbeat.getKeepingUp()));
+    home.keepingUp.or(keepingUp);
     home.keptBack = new HashMap<>();
     for (KeptBackSeals each : heartbeat.getKeptBackList()) {
       home.keptBack.put(

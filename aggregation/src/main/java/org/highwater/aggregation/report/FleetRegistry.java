@@ -3,9 +3,7 @@ package org.highwater.aggregation.report;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +65,10 @@ final class FleetRegistry implements Fleet {
   private final PlanDelivery delivery;
   private final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
 
-  /** By coordinator, the different sets that it has lately named as keeping up. */
-  private final Map<String, Deque<Told>> named = new HashMap<>();
+  /** By coordinator, the switches that it last named as keeping up. */
+  private final Map<String, Told> lastNamed = new HashMap<>();
 
+  private final SwitchesKeepingUp keepingUp = new SwitchesKeepingUp();
   private final Map<String, Told> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
 
@@ -117,13 +116,9 @@ final class FleetRegistry implements Fleet {
       homes.put(coordinator, atHome);
       delivery.hear(coordinator, atHome.switches(), heartbeat);
       slow.hear(coordinator, heartbeat);
-      Deque<Told> sets = named.computeIfAbsent(coordinator, _ -> new ArrayDeque<>());
-      Told keepingUp = Told.of(heartbeat.getKeepingUp(), sets.peekLast(), now);
-      sets.removeIf(
-          each ->
-              now - each.heardMs() > TimeBudget.EXPIRY_MS
-                  || each.written().equals(keepingUp.written()));
-      sets.add(keepingUp);
+      Told named = Told.of(heartbeat.getKeepingUp(), lastNamed.get(coordinator), now);
+      lastNamed.put(coordinator, named);
+      keepingUp.hear(coordinator, named.switches(), now);
     }
   }
 
@@ -196,13 +191,13 @@ final class FleetRegistry implements Fleet {
    * A new set of the switches that some coordinator has named as keeping up, in the last so long.
    */
   BitSet keepingUpWithin(int ms) {
-    long sinceMs = clock.monotonicMs() - ms;
-    BitSet switches = new BitSet();
-    named.values().stream()
-        .flatMap(Deque::stream)
-        .filter(each -> each.heardMs() >= sinceMs)
-        .forEach(each -> switches.or(each.switches()));
-    return switches;
+    return keepingUp.within(ms, clock.monotonicMs());
+  }
+
+  /** Those that one coordinator named so last, however long ago. Not a copy. */
+  BitSet lastKeepingUpAt(String coordinator) {
+    Told last = lastNamed.get(coordinator);
+    return last == null ? new BitSet() : last.switches();
   }
 
   /**

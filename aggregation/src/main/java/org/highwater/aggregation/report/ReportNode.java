@@ -596,7 +596,7 @@ public final class ReportNode {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       unfinished.claim(heartbeat.getFirstNeededEpoch());
       fleet.hear(peer, heartbeat);
-      ingest.hearPeer(peer, heartbeat);
+      ingest.hearPeer(peer, heartbeat, fleet.lastSwitchesAt(peer), fleet.lastKeepingUpAt(peer));
       heartbeat.getEarlyList().forEach(early::hearPeer);
 
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);
