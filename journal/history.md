@@ -86,13 +86,34 @@ Through the API, `HistoryBench` then gave the following. Its processes shared th
 | a month's median | | 2.7, 2.8, 2.8 s |
 | 399 days in steps of a day | | 1.9, 2.2, 1.9 s |
 
-So both targets are still missed there, the plot only by a process's first requests. Neither has been timed on a quiet machine.
+So both targets were missed there, the plot only by a process's first requests.
+
+### Reading on several threads
+
+I guessed that a quiet machine would close the gap, and it did not: the first requests still took 311 ms and 2.03 s. A new profile gave 30% to zstd, 20% to the values, 15% to the order statistics and 10% to comparing keys. With no larger part left, the range is now cut into stretches of time, each for a thread.
+A request takes half of the cores, and at most four, so that the merge keeps the rest.
+
+A percentile does not depend on the order of its points. So the threads share each key's buffers, under a lock for each key. Buffers for each thread would have needed no lock, but four times the 250 MB that a request may take; that was not built.
+On one thread the new reader is as fast as the old, and four threads take a quarter more processor time. Both gave the same results on one and on four threads.
+
+`HistoryBench` gave these for five requests, of which the first is cold. The three runs overlapped, on separate cores of an otherwise idle machine with 32 AMD EPYC cores. Each was run once.
+
+| ms | target | one thread, 14 cores | four threads, 14 cores | one thread, on 3 cores for all processes |
+| --- | --- | --- | --- | --- |
+| a day's plot | 300 | **311,** 142, 95, 83, 78 | 157, 83, 70, 50, 55 | **598,** 225, 112, 120, 238 |
+| a day in minutes | | 255 to 348 | 131 to 196 | 314 to 658 |
+| a month's 95th percentile | 2,000 | **2,025,** 1,509, 1,831, 1,865, 1,713 | 716, 538, 588, 818, 521 | **2,784, 2,515, 2,936, 2,115,** 1,724 |
+| a month's median | | 1,903 to 2,825 | 685 to 1,714 | 2,156 to 4,024 |
+| 399 days in steps of a day | | 1,135 to 2,252 | 316 to 817 | 1,202 to 1,678 |
+
+Three cores have since been given two threads, which was not timed. What stands in the way of more is that each step has its own compressed column of keys. Keys that were numbered once for a file would save 40%, but a step could then no longer be copied or checked by itself.
 
 ### A return with an empty disk
 
 With an empty disk, a coordinator was ready after 7.6 s, and had copied 1.8 GB after 52 s. The slowest of 100 answers meanwhile reached a client 265 ms after its close.
 In the first run it copied 10.9 GB in about 305 s. **20 of 1,240 answers were late then,** which is as many as one epoch has, by up to 7.7 s after the close. The returning coordinator also lost touch with the majority once.
-I do not know whether the copying or the overloaded machine caused that, since the run's logs were deleted before I looked. A later run, whose logs were kept, had late answers too ([Y-4](bugs/Y-4-late-answers-while-history-is-copied.md)).
+I do not know whether the copying or the overloaded machine caused that, since the run's logs were deleted before I looked. A later run, whose logs were kept, had late answers too.
+In three runs on a quiet machine none was late, and the slowest of 2,940 took 348 ms ([Y-4](bugs/Y-4-late-answers-while-history-is-copied.md)).
 
 ## What the overview lost
 

@@ -1,18 +1,20 @@
 package org.highwater.state.history;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import org.highwater.core.answer.Answer.ListedKey;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.highwater.core.answer.StoredKey;
 import org.highwater.core.history.Percentile;
 import org.highwater.core.history.Point;
@@ -23,20 +25,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a range of one series, once. A point is always added up from the same stored steps, in the
- * same order, so it is the same at any time and on any coordinator.
+ * same order, so it is the same at any time, on any coordinator and on any number of threads.
  */
 public final class SeriesReader {
   /** Of files, which take a few seconds to read. A month of 2,000 keys is about 200 MB. */
   private static final long MAX_BYTES = 600L << 20;
 
   /** In one reply, which then has about 24 MB. */
-  private static final int MAX_LISTED_KEYS = 300_000;
+  static final int MAX_LISTED_KEYS = 300_000;
 
   /** These three hold a percentile to about 250 MB of memory and a few seconds. */
   private static final int MAX_DIFFERENT_KEYS = 200_000;
 
   private static final long MAX_KEPT_VALUES = 10_000_000;
   private static final long MAX_VALUES = 200_000_000;
+
+  /** Half of the cores are left to the merge. See journal/history.md. */
+  private static final int MAX_THREADS =
+      Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), 4);
+
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().name("series-", 1).daemon().priority(Thread.NORM_PRIORITY).factory();
 
   /** A step exists, and this coordinator does not have it. */
   public static final class LackingException extends IOException {
@@ -69,13 +78,14 @@ public final class SeriesReader {
 
   private record Step(long minute, List<StepId> stored) {}
 
+  private interface Stretch {
+    void read(StepCursor cursor, int from, int to) throws IOException;
+  }
+
   private final StepFiles files;
   private final List<Step> steps = new ArrayList<>();
-  private final List<Double> omittedUppers = new ArrayList<>();
-  private final PointSum sum = new PointSum();
-  private StepCodec codec = new StepCodec();
-  private @Nullable StepId openFile;
-  private Map<Long, ByteString> openSteps = Map.of();
+  private final int threads;
+  private List<Double> omittedUppers = List.of();
 
   /**
    * For the steps that begin in {@code [fromMinute, toMinute)}, and end by {@code rolledMinute}.
@@ -87,7 +97,19 @@ public final class SeriesReader {
       long toMinute,
       long stepMinutes,
       long rolledMinute) {
+    this(series, files, fromMinute, toMinute, stepMinutes, rolledMinute, MAX_THREADS);
+  }
+
+  SeriesReader(
+      Series series,
+      StepFiles files,
+      long fromMinute,
+      long toMinute,
+      long stepMinutes,
+      long rolledMinute,
+      int threads) {
     this.files = files;
+    this.threads = threads;
     SortedSet<Long> starts = new TreeSet<>();
     for (SeriesRun run : series.runs()) {
       long first =
@@ -116,74 +138,27 @@ public final class SeriesReader {
   }
 
   public List<Point> points(Selection selection) throws IOException {
-    List<Point> points = new ArrayList<>();
-    int listed = 0;
-    for (Step step : steps) {
-      if (codec.keyCount() > MAX_DIFFERENT_KEYS) {
-        codec = new StepCodec();
-      }
-      read(step);
-      List<ListedKey> keys = keysOfPoint(selection);
-      omittedUppers.add(upperBeside(keys));
-      if ((listed += keys.size()) > MAX_LISTED_KEYS) {
-        throw new TooMuchException(
-            "its points list over %d keys in all: give top or key, a longer step or a shorter range"
-                .formatted(MAX_LISTED_KEYS));
-      }
-      long startMs = step.minute() * Resolution.MS_A_MINUTE;
-      points.add(new Point(startMs, sum.epochs, sum.gaps, sum.delta, sum.unlistedUpper(), keys));
-    }
-    return points;
+    StepCursor.Selected[] found = new StepCursor.Selected[steps.size()];
+    AtomicInteger listed = new AtomicInteger();
+    inParts(
+        (cursor, from, to) -> {
+          for (int at = from; at < to; at++) {
+            cursor.readForgetting(steps.get(at).stored());
+            found[at] = cursor.select(steps.get(at).minute() * Resolution.MS_A_MINUTE, selection);
+            if (listed.addAndGet(found[at].point().keys().size()) > MAX_LISTED_KEYS) {
+              throw new TooMuchException(
+                  "its points list over %d keys in all: give top or key, a longer step or a shorter range"
+                      .formatted(MAX_LISTED_KEYS));
+            }
+          }
+        });
+    omittedUppers = Stream.of(found).map(StepCursor.Selected::omittedUpper).toList();
+    return Stream.of(found).map(StepCursor.Selected::point).toList();
   }
 
   /** For each of those points, the most that a key can have which it was returned without. */
   public List<Double> omittedUppers() {
     return omittedUppers;
-  }
-
-  private double upperBeside(List<ListedKey> keys) {
-    BitSet shown = new BitSet();
-    keys.forEach(key -> shown.set(codec.numberOf(key.key())));
-    double upper = sum.unlistedUpper();
-    for (int number : sum.listed()) {
-      if (!shown.get(number)) {
-        upper = Math.max(upper, sum.upper(number));
-      }
-    }
-    return upper;
-  }
-
-  private List<ListedKey> keysOfPoint(Selection selection) {
-    int[] wanted = wanted(selection);
-    int count = Math.min(wanted.length, selection.top());
-    if (count == 0) {
-      return List.of();
-    }
-    OrderStatistic edge = new OrderStatistic(wanted.length - count + 1, wanted.length);
-    for (int number : wanted) {
-      edge.add(sum.estimate(number));
-    }
-    double least = edge.value();
-    List<ListedKey> keys = new ArrayList<>();
-    for (int number : wanted) {
-      if (sum.estimate(number) >= least) {
-        keys.add(
-            new ListedKey(
-                codec.key(number), sum.estimate(number), sum.lower(number), sum.upper(number)));
-      }
-    }
-    keys.sort(
-        Comparator.comparingDouble(ListedKey::estimate)
-            .reversed()
-            .thenComparing(key -> StoredKey.write(key.key())));
-    return List.copyOf(keys.subList(0, count));
-  }
-
-  /** The numbers of those of the point's keys that are selected. */
-  private int[] wanted(Selection selection) {
-    return selection.key() == null
-        ? sum.listed()
-        : IntStream.of(codec.numberOf(selection.key())).filter(sum::lists).toArray();
   }
 
   /**
@@ -206,57 +181,72 @@ public final class SeriesReader {
             Math.min(
                 MAX_VALUES / Math.max(1, count),
                 MAX_KEPT_VALUES / Math.max(1, OrderStatistic.kept(rank, count))));
-    KeyPercentiles ends = new KeyPercentiles(rank, count);
-    long gaps = 0;
-    double delta = 0;
-    for (int point = 0; point < count; point++) {
-      read(steps.get(point));
-      if (codec.keyCount() > (selection.key() == null ? mostKeys : 5L * MAX_DIFFERENT_KEYS)) {
-        throw new TooMuchException(
-            "this range has too many different keys for a percentile: give key, or a shorter range");
-      }
-      gaps += sum.gaps;
-      delta += sum.delta;
-      addPoint(ends, selection);
-    }
-    List<Percentile.Key> keys = new ArrayList<>();
-    for (int at = 0; at < ends.keys(); at++) {
-      int number = selection.key() == null ? at : codec.numberOf(selection.key());
-      keys.add(new Percentile.Key(codec.key(number), ends.lower(at), ends.upper(at)));
-    }
-    keys.sort(Comparator.comparingDouble(Percentile.Key::upper).reversed());
+    KeyPercentiles ends = new KeyPercentiles(rank, count, mostKeys);
+    long[] gaps = new long[count];
+    double[] deltas = new double[count];
+    List<Object> key = selection.key();
+    inParts(
+        (cursor, from, to) -> {
+          KeyPercentiles.Part part =
+              ends.part(to - from, key == null ? cursor.keys()::text : _ -> StoredKey.write(key));
+          for (int at = from; at < to; at++) {
+            if (key == null) {
+              cursor.read(steps.get(at).stored());
+              addAllKeys(cursor, part);
+            } else {
+              cursor.readForgetting(steps.get(at).stored());
+              addOneKey(cursor.keys().numberOf(key), cursor.sum, part);
+            }
+            gaps[at] = cursor.sum.gaps;
+            deltas[at] = cursor.sum.delta;
+          }
+        });
     return new Percentile(
-        count, gaps, Math.min(1, delta), keys.subList(0, Math.min(keys.size(), selection.top())));
+        count,
+        LongStream.of(gaps).sum(),
+        Math.min(1, DoubleStream.of(deltas).reduce(0, Double::sum)),
+        ends.keys(selection.top()));
   }
 
-  /**
-   * Every key that the codec has numbered was listed by some point. A selected one becomes key 0.
-   */
-  private void addPoint(KeyPercentiles ends, Selection selection) {
-    int[] wanted = wanted(selection);
-    boolean isAll = selection.key() == null;
-    ends.point(
-        sum.unlistedUpper(), isAll ? codec.keyCount() : Math.max(ends.keys(), wanted.length));
-    for (int number : wanted) {
-      ends.list(isAll ? number : 0, sum.lower(number), sum.upper(number));
+  /** Every key that the codec has numbered was listed by some point. */
+  private static void addAllKeys(StepCursor cursor, KeyPercentiles.Part part) {
+    PointSum sum = cursor.sum;
+    part.point(sum.unlistedUpper(), cursor.keys().keyCount());
+    for (int number : sum.listed()) {
+      part.list(number, sum.lower(number), sum.upper(number));
     }
   }
 
-  private void read(Step step) throws IOException {
-    sum.clear();
-    for (StepId stored : step.stored()) {
-      StepId file = StepFiles.fileOf(stored);
-      if (!file.equals(openFile)) {
-        openSteps = files.read(file);
-        openFile = file;
+  private static void addOneKey(int number, PointSum sum, KeyPercentiles.Part part) {
+    part.point(sum.unlistedUpper(), sum.lists(number) ? 1 : part.keys());
+    if (sum.lists(number)) {
+      part.list(0, sum.lower(number), sum.upper(number));
+    }
+  }
+
+  /** Gives each thread a stretch of the steps, and throws the failure of the earliest stretch. */
+  private void inParts(Stretch stretch) throws IOException {
+    int parts = Math.min(threads, steps.size());
+    List<Future<?>> results = new ArrayList<>();
+    try (ExecutorService pool = Executors.newThreadPerTaskExecutor(THREADS)) {
+      for (int part = 0; part < parts; part++) {
+        int from = steps.size() * part / parts;
+        int to = steps.size() * (part + 1) / parts;
+        results.add(
+            pool.submit(
+                () -> {
+                  stretch.read(new StepCursor(files), from, to);
+                  return null;
+                }));
       }
-      ByteString content = openSteps.get(stored.getMinute());
-      if (content == null) {
-        throw new LackingException(stored);
-      }
-      codec.read(content, sum);
-      if (sum.size() > MAX_LISTED_KEYS) {
-        throw new TooMuchException("one step has too many different keys: ask for shorter steps");
+    }
+    for (Future<?> result : results) {
+      if (result.state() != Future.State.SUCCESS) {
+        switch (result.exceptionNow()) {
+          case IOException e -> throw e;
+          case RuntimeException e -> throw e;
+          case Throwable e -> throw new IllegalStateException(e);
+        }
       }
     }
   }

@@ -91,8 +91,12 @@ public final class StepCodec {
     return texts.size();
   }
 
+  String text(int number) {
+    return texts.get(number);
+  }
+
   List<Object> key(int number) {
-    return StoredKey.read(texts.get(number));
+    return StoredKey.read(text(number));
   }
 
   /** -1 if no step has had it yet. */
