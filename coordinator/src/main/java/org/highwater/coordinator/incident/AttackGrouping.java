@@ -79,7 +79,7 @@ final class AttackGrouping {
     List<Attack> onDestinations =
         attacks.stream().filter(one -> one.target().isDestination()).toList();
     attacks.removeIf(
-        attack -> !attack.target().isDestination() && attachIfCoincident(attack, onDestinations));
+        attack -> !attack.target().isDestination() && attachIfCoincident(attack, onDestinations, labels));
     return attacks;
   }
 
@@ -267,7 +267,7 @@ final class AttackGrouping {
   /**
    * A source or a port is part of a flood that began with it, and is large enough to be its cause.
    */
-  private static boolean attachIfCoincident(Attack other, List<Attack> floods) {
+  private static boolean attachIfCoincident(Attack other, List<Attack> floods, Labels labels) {
     Sighting size = other.totals().iterator().next();
     long sinceEpoch = other.sinceEpoch().orElseThrow();
     List<Attack> causes =
@@ -275,7 +275,8 @@ final class AttackGrouping {
             .filter(
                 flood ->
                     Math.abs(flood.sinceEpoch().orElseThrow() - sinceEpoch) <= 1
-                        && flood.sizeBeside(size).isPresent())
+                        && flood.sizeBeside(size).isPresent()
+                        && mayCount(size.query().filter().dstIp(), flood.target(), labels))
             .toList();
     if (causes.isEmpty()
         || size.lower() - mostOf(new Found(causes, List.of()), size) >= size.threshold()) {
@@ -285,5 +286,18 @@ final class AttackGrouping {
     indirect.addAll(other.direct());
     indirect.addAll(other.indirect());
     return true;
+  }
+
+  /** Whether a filter with these destinations, or with none, lets any of the flood through. */
+  private static boolean mayCount(List<Prefix> destinations, Target flood, Labels labels) {
+    Prefix target = flood.prefix();
+    return destinations.isEmpty()
+        || destinations.stream()
+            .anyMatch(
+                prefix ->
+                    target == null
+                        ? labels.overlap(
+                            flood.list().orElseThrow(), flood.values().getFirst(), prefix)
+                        : prefix.covers(target) || target.covers(prefix));
   }
 }

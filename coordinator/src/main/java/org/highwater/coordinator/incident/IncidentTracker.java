@@ -181,12 +181,16 @@ final class IncidentTracker {
           .findFirst()
           .or(
               () ->
-                  unclaimed.stream().filter(wider -> narrows(attack, wider.target())).findFirst());
+                  unclaimed.stream().filter(wider -> narrows(attack, wider)).findFirst());
     }
 
-    private static boolean narrows(Attack attack, Target wider) {
+    /** A source or a port may only coincide with a flood, which must then account for its peak. */
+    private boolean narrows(Attack attack, LiveIncident incident) {
+      Target wider = incident.target();
       return wider.covers(attack.target())
-          || attack.indirect().stream().anyMatch(sighting -> sighting.target().equals(wider));
+          || (attack.indirect().stream().anyMatch(sighting -> sighting.target().equals(wider))
+              && (wider.field().equals(attack.target().field())
+                  || incident.mayBeDueTo(attack, epoch)));
     }
   }
 }

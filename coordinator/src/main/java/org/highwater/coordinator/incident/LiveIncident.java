@@ -97,6 +97,17 @@ final class LiveIncident {
     attack.alerts().forEach(alert -> addAlert(alert, known.rule(alert.getRule()), isNewest, known));
   }
 
+  /** Whether the attack is large enough to account for the whole peak. */
+  boolean mayBeDueTo(Attack attack, long epoch) {
+    return record.getSeriesCount() == 0 || reachThePeak(amountsOf(attack, epoch));
+  }
+
+  private boolean reachThePeak(Map<String, Amount> amounts) {
+    IncidentSeries lead = record.getSeries(0);
+    Amount now = amounts.get(lead.getMeasure());
+    return now != null && now.getUpper() >= lead.getPeak().getLower();
+  }
+
   /** By measure, beginning with what most exceeds its threshold. */
   private static Map<String, Amount> amountsOf(Attack attack, long epoch) {
     return attack.totals().stream()
@@ -118,13 +129,9 @@ final class LiveIncident {
    * peak, and the peaks are then measured anew, since they were not the new target's.
    */
   private void followTarget(Target other, Map<String, Amount> amounts) {
-    IncidentSeries lead = record.getSeries(0);
-    Amount now = amounts.get(lead.getMeasure());
     if (other.covers(target)) {
       aimAt(other);
-    } else if (!other.equals(target)
-        && now != null
-        && now.getUpper() >= lead.getPeak().getLower()) {
+    } else if (!other.equals(target) && reachThePeak(amounts)) {
       aimAt(other);
       List<IncidentSeries> before = List.copyOf(record.getSeriesList());
       record.clearSeries();

@@ -50,6 +50,9 @@ class IncidentTrackerTest {
   private Map<String, RouteReport> routes = Map.of();
   private Map<String, String> refusals = Map.of();
 
+  /** What only the query by port sees, beside the floods. */
+  private double otherTrafficOfThePort;
+
   @ParameterizedTest
   @CsvSource({"dst_ip, 0, true", "dst_ip, 1000, false", "dst_ip/29, 0, false"})
   void aPeakOfKeysInsideTheTargetClaimsNoUpperBound(String key, int lastHost, boolean partial) {
@@ -257,6 +260,30 @@ class IncidentTrackerTest {
   }
 
   @Test
+  void aCustomersFloodIsNotFiledUnderALargerBurstFromAPortJustBeforeIt() {
+    keys = List.of("dst_ip@customers", "src_port");
+    otherTrafficOfThePort = 900;
+    run(1);
+    otherTrafficOfThePort = 0;
+    run(3, new Flood(HOST, 200));
+    assertThat(targets()).containsExactly("123", "acme");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "dst_ip, 198.18.0.0/16, 1",
+    "dst_ip, 192.0.2.0/24, 2",
+    "dst_ip@customers, 198.18.7.0/24, 1",
+    "dst_ip@customers, 192.0.2.0/24, 2"
+  })
+  void aPortIsPartOfAFloodOnlyIfItsQueryCountsThatDestination(
+      String key, String destinations, int incidents) {
+    keys = List.of(key, "src_port WHERE dst_ip IN (" + destinations + ")");
+    run(3, new Flood(HOST, 900));
+    assertThat(incidents()).hasSize(incidents);
+  }
+
+  @Test
   void pulsesAreOneIncidentAndAnAttackMuchLaterIsAnother() {
     for (int pulse = 0; pulse < 3; pulse++) {
       run(2, new Flood(HOST, 900));
@@ -350,6 +377,9 @@ class IncidentTrackerTest {
 
   private Answer answer(long query, KeyPart part, Flood... floods) {
     Map<String, Double> amounts = new TreeMap<>();
+    if (!part.isLabel() && !part.field().isAddress()) {
+      amounts.put("123", otherTrafficOfThePort);
+    }
     for (Flood flood : floods) {
       Prefix target = prefix(flood.target());
       long size = 1L << (32 - target.length());
