@@ -5,6 +5,7 @@ import static org.highwater.coordinator.api.Node.ADMIN;
 
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
+import org.highwater.core.list.ListLimits;
 import org.junit.jupiter.api.Test;
 
 /** Lists that come as spreadsheets, and what the API says of one before it is saved. */
@@ -69,6 +70,16 @@ class ListUploadsTest extends TwoNodes {
         "SELECT dst_ip@customers HAVING bytes > dst_ip@customers.limit ELSE 10 Gbps WITHIN 20%";
     String id = a.send(ADMIN, "POST", "/v1/queries", "{\"text\": \"" + query + "\"}").text("id");
     assertThat(explain(ADMIN, "10.0.0.0/8,acme").text("detail")).contains("would break " + id);
+  }
+
+  @Test
+  void anExplanationKnowsThatThereIsNoRoomForAnotherList() {
+    for (int list = 0; list < ListLimits.MAX_LISTS; list++) {
+      a.send(ADMIN, "PUT", "/v1/lists/l" + list, "::1,a", "Content-Type", "text/csv");
+    }
+    assertThat(explain(ADMIN, FILE).text("detail"))
+        .contains("Remove one")
+        .isEqualTo(put(FILE).text("detail"));
   }
 
   @Test

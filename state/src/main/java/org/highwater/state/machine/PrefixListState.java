@@ -23,6 +23,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.LateStart;
+import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Token;
@@ -185,13 +186,7 @@ public final class PrefixListState {
             owner,
             when.nowMs(),
             earliestEpoch));
-    if (standing.isEmpty()
-        && !token.getUnlimited()
-        && all().stream().filter(list -> list.owner().equals(owner)).count()
-            >= MAX_LISTS_PER_OWNER) {
-      throw new CommandRejectedException(
-          Code.OVER_QUOTA, owner + " has " + MAX_LISTS_PER_OWNER + " prefix lists already");
-    }
+    requireQuota(name, token);
     requireWithinLimits(
         next.stream().map(StoredList::version).toList(),
         Epochs.at(when.nowMs()),
@@ -320,6 +315,31 @@ public final class PrefixListState {
         .mapToLong(ListVersion::id)
         .max()
         .orElse(0);
+  }
+
+  /** Whether the owner's quota and the limits on all standing lists leave room for this one. */
+  public Outcome roomFor(String name, PrefixList content, Token token) {
+    int bytes = content.encoded().remaining();
+    Stream<ListVersion> others = planned().stream().filter(list -> !list.name().equals(name));
+    ListVersion wanted = new ListVersion(0, name, 1, 0, PlannedQuery.STANDING, bytes, content);
+    try {
+      requireQuota(name, token);
+      requireWithinLimits(Stream.concat(others, Stream.of(wanted)).toList(), 0, Integer.MAX_VALUE);
+      return Outcome.newBuilder().setCode(Code.DONE).build();
+    } catch (CommandRejectedException e) {
+      return e.outcome();
+    }
+  }
+
+  private void requireQuota(String name, Token token) {
+    String owner = token.getOwner();
+    if (find(name).isEmpty()
+        && !token.getUnlimited()
+        && all().stream().filter(list -> list.owner().equals(owner)).count()
+            >= MAX_LISTS_PER_OWNER) {
+      throw new CommandRejectedException(
+          Code.OVER_QUOTA, owner + " has " + MAX_LISTS_PER_OWNER + " prefix lists already");
+    }
   }
 
   private static void requireWithinLimits(List<ListVersion> all, long epoch, int mostBytesHeld) {

@@ -122,6 +122,7 @@ public final class PrefixLists {
       throw new Problem(Problem.Kind.FORBIDDEN, name + " belongs to " + saved.get().owner());
     }
     check(call, name, content);
+    Problem.unlessDone(savedLists().roomFor(name, content, call.token()));
     Catalog catalog = backend.state().catalog();
     if (!usersOf(name, catalog).isEmpty()) {
       ListClaim claim = assess(name, content, catalog);
