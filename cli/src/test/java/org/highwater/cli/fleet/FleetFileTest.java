@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,13 @@ class FleetFileTest {
   void aMistakeIsNamed(String lines, String message) {
     assertThatThrownBy(() -> CollectorFolders.check(read(lines.replace('~', '\n') + "\n")))
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void theFileThatComesWithComposeIsAcceptedAsItIs() throws IOException {
+    FleetFile shipped = new FleetFile(Path.of("../deploy/container/routers.csv"));
+    CollectorFolders.check(shipped);
+    assertThat(shipped.routers()).hasSize(1);
   }
 
   private FleetFile read(String text) throws IOException {
