@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
+import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.cli.admin.AuditCommand;
 import org.highwater.cli.admin.BackupCommand;
 import org.highwater.cli.admin.LoginCommand;
@@ -45,35 +47,36 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     usageHelpAutoWidth = true,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      OverviewCommand.class,
-      QueryCommand.class,
-      SeriesCommand.class,
-      PercentileCommand.class,
-      AlertCommand.class,
-      IncidentCommand.class,
-      ListsCommand.class,
-      MitigateCommand.class,
-      DevicesCommand.class,
-      StatusCommand.class,
-      FleetCommand.class,
-      UpgradeCommand.class,
-      LoginCommand.class,
-      TokenCommand.class,
-      AuditCommand.class,
-      MembersCommand.class,
-      BackupCommand.class,
-      SetupCommand.class,
-      CoordinatorCommand.class,
-      SwitchCommand.class,
-      SourceCommand.class,
-      CaptureCommand.class,
-      CertCommand.class,
-      CompletionCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Highwater {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          OverviewCommand.class,
+          QueryCommand.class,
+          SeriesCommand.class,
+          PercentileCommand.class,
+          AlertCommand.class,
+          IncidentCommand.class,
+          ListsCommand.class,
+          MitigateCommand.class,
+          DevicesCommand.class,
+          StatusCommand.class,
+          FleetCommand.class,
+          UpgradeCommand.class,
+          LoginCommand.class,
+          TokenCommand.class,
+          AuditCommand.class,
+          MembersCommand.class,
+          BackupCommand.class,
+          SetupCommand.class,
+          CoordinatorCommand.class,
+          SwitchCommand.class,
+          SourceCommand.class,
+          CaptureCommand.class,
+          CertCommand.class,
+          CompletionCommand.class,
+          CommandLine.HelpCommand.class);
+
   static final class Version implements CommandLine.IVersionProvider {
     @Override
     public String[] getVersion() {
@@ -84,15 +87,32 @@ public final class Highwater {
   private Highwater() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    System.exit(with(neededFor(args)).execute(args));
+  }
+
+  /**
+   * Reading the options of every command takes a quarter of a second, so only the one that is named
+   * is loaded. Help, completion and suggestions need them all.
+   */
+  private static List<Class<?>> neededFor(String[] args) {
+    if (args.length > 0 && !args[0].equals("help") && !args[0].equals("completion")) {
+      for (Class<?> command : COMMANDS) {
+        if (command.getAnnotation(Command.class).name().equals(args[0])) {
+          return List.of(command);
+        }
+      }
+    }
+    return COMMANDS;
   }
 
   /** Returns the operators' commands, and any further subcommands that the caller brings. */
   public static CommandLine commandLine(Object... furtherCommands) {
+    return with(Stream.concat(COMMANDS.stream(), Stream.of(furtherCommands)).toList());
+  }
+
+  private static CommandLine with(List<?> subcommands) {
     CommandLine commands = new CommandLine(new Highwater());
-    for (Object command : furtherCommands) {
-      commands.addSubcommand(command);
-    }
+    subcommands.forEach(commands::addSubcommand);
     ErrorLine errors = new ErrorLine();
     return commands
         .setOut(utf8(System.out))

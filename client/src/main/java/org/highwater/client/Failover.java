@@ -63,6 +63,10 @@ final class Failover {
             CoordinatorOrder.REVIEW_EVERY);
   }
 
+  void terminate() {
+    http.shutdownNow();
+  }
+
   CoordinatorOrder order() {
     return order;
   }

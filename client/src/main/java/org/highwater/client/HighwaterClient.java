@@ -364,6 +364,15 @@ public final class HighwaterClient implements AutoCloseable {
     streams.forEach(AnswerStream::close);
   }
 
+  /**
+   * Closes it, and also ends its connections and any calls in progress. A JVM that exits would
+   * otherwise wait 300 ms for the thread that serves them.
+   */
+  public void terminate() {
+    close();
+    failover.terminate();
+  }
+
   private static String queryPath(String id) {
     return "/v1/queries/" + Request.escape(id);
   }

@@ -37,7 +37,9 @@ public abstract class RemoteCommand implements Callable<Integer> {
     Output output =
         new Output(format.format(), spec.commandLine().getOut(), spec.commandLine().getErr());
     try (HighwaterClient client = HighwaterClient.connect(connection.settings(environment()))) {
-      return run(client, output);
+      int exitCode = run(client, output);
+      client.terminate();
+      return exitCode;
     } catch (HighwaterException e) {
       if (e instanceof ProblemException problem && output.isJson()) {
         output.json(problem.problem());
