@@ -37,6 +37,7 @@ function Owners({ queries, budgets, fullest }) {
     const most = largest(budgets, part);
     return { owner, count: owned.length, ofFullest: part(fullest), most: most.budget, ofMost: part(most) };
   });
+  const rest = usedOf(fullest) - sumOf(queries, fullest);
   return html`
     <${Card} title="Who uses the room" aside="by what each query added when it was priced" flush>
       <${Table} name="owners" columns=${['Owner', budgetName(fullest.budget), 'Its largest part']}>
@@ -48,6 +49,7 @@ function Owners({ queries, budgets, fullest }) {
           </tr>
         `)}
       <//>
+      ${rest >= 0.01 && html`<footer><small>Another ${percent(rest)} is in no query's price. It was reserved since, as traffic grew, or is for what queries share.</small></footer>`}
     <//>
   `;
 }

@@ -22,7 +22,7 @@ export function RecentKeys({ id, query, shown }) {
           const units = unitsOver(query, (peak.covered_epochs * EPOCH_MS) / 1000);
           return html`
             <tr key=${key}>
-              <td class="mono">${keyLabel(key, query.key)}</td>
+              <td class="mono"><bdi>${keyLabel(key, query.key)}</bdi></td>
               <td class="number"><b>${units.amount(peak.estimate)}</b></td>
               <td class="number muted">${peak.lower === peak.upper ? 'exact' : `${units.amount(peak.lower)} – ${units.amount(peak.upper)}`}</td>
               <td><button class="link" onClick=${() => adjust({ epoch: peak.epoch, revision: peak.revision, key })}>${epochTime(peak.epoch)}</button></td>
