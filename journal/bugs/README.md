@@ -641,4 +641,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-2](Y-2-overview-without-series.md). An overview that was turned on before series existed showed nothing
 - [Y-3](Y-3-a-full-budget-blamed-on-samples.md). A full budget was blamed on routers' samples
 - [Y-4](Y-4-late-answers-while-history-is-copied.md). Answers were late while a coordinator copied 10 GB of history
+- [Y-5](Y-5-a-refused-apply-changed-the-rest.md). A refused `apply` changed everything else
+- [Y-6](Y-6-a-flood-filed-under-a-port.md). A customer's flood was filed under an unrelated incident of a port
+- [Y-7](Y-7-the-compose-example-was-refused.md). The routers' file that comes with Compose was refused
+- [Y-8](Y-8-a-preview-accepted-a-list-without-room.md). An upload's preview accepted a list for which there was no room
 - [M-1801](M-1801-a-returning-node-merges-without-a-switch.md). A coordinator that has just returned merges without a healthy switch

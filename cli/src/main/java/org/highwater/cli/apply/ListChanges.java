@@ -1,6 +1,7 @@
 package org.highwater.cli.apply;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +36,9 @@ public final class ListChanges {
   public void save() {
     manifest.lists.forEach(
         (name, sheet) -> {
-          sheet.notes().forEach(note -> report.note(name + ": " + note));
+          if (report.isDryRun()) {
+            sheet.notes().forEach(note -> report.note(name + ": " + note));
+          }
           Report.Row row = report.add("list", name, "keep", null);
           row.attempt(() -> save(name, sheet, row));
         });
@@ -60,8 +63,15 @@ public final class ListChanges {
       unsaved.add(name);
     } else {
       report.note(action + " list " + name);
+      Request undo = action.equals("add") ? Request.delete(path(name)) : restoring(name);
       client.putList(name, sheet.entries(), sheet.columns());
+      row.undoBy(() -> client.call(undo));
     }
+  }
+
+  private Request restoring(String name) {
+    ObjectNode saved = (ObjectNode) client.call(Request.get(path(name)));
+    return Request.put(path(name), saved.retain("entries", "columns"));
   }
 
   /** Returns false if the coordinator cannot price the query before one of its lists is saved. */

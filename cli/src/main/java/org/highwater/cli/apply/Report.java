@@ -1,8 +1,10 @@
 package org.highwater.cli.apply;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
@@ -11,7 +13,10 @@ import org.highwater.cli.remote.ExitCodes;
 import org.highwater.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 
-/** What one run does, or would do, to each thing. A refusal ends only that thing's change. */
+/**
+ * What one run does, or would do, to each thing. A refusal ends the run and takes its changes back,
+ * unless something has been removed or overwritten for good. Then it ends only that thing's change.
+ */
 public final class Report {
   private static final List<Column> COLUMNS =
       List.of(
@@ -25,6 +30,8 @@ public final class Report {
   private final boolean dryRun;
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
   private final ArrayNode rows = json.putArray("changes");
+  private final List<Row> reversible = new ArrayList<>();
+  private boolean isIrreversible;
   private int exitCode;
 
   public Report(Output output, boolean dryRun) {
@@ -35,6 +42,7 @@ public final class Report {
   /** One list, destination, query or rule. */
   public final class Row {
     private final ObjectNode fields = rows.addObject();
+    private Runnable undo = () -> {};
 
     public @Nullable String id() {
       return fields.path("id").textValue();
@@ -56,7 +64,7 @@ public final class Report {
 
     /** Returns whether the steps went through. */
     public boolean attempt(Runnable steps) {
-      if (!dryRun && !fields.path("action").asText().equals("keep")) {
+      if (!dryRun && !isAbandoned() && !fields.path("action").asText().equals("keep")) {
         output.note(
             "%s %s %s"
                 .formatted(
@@ -69,6 +77,22 @@ public final class Report {
 
     /** For the later steps of a change that was attempted. */
     boolean finish(Runnable steps) {
+      return (dryRun || !isAbandoned()) && run(steps);
+    }
+
+    /** Says how to take back the change that was just made. */
+    public void undoBy(Runnable steps) {
+      undo = steps;
+      reversible.add(this);
+    }
+
+    /** Says that the change that was just made cannot be taken back. */
+    public void isFinal() {
+      isIrreversible |= !dryRun;
+    }
+
+    /** Runs the steps even if the run was abandoned, and records their refusal. */
+    public boolean run(Runnable steps) {
       try {
         steps.run();
         return true;
@@ -86,7 +110,9 @@ public final class Report {
     /** What was refused may be this thing under a new name. */
     public void prune(Runnable steps) {
       if (exitCode == 0) {
-        attempt(steps);
+        if (attempt(steps)) {
+          isFinal();
+        }
       } else {
         action("keep");
         detail("nothing is pruned after a refusal");
@@ -94,7 +120,45 @@ public final class Report {
     }
   }
 
-  boolean isDryRun() {
+  /** Whether something was refused, so that nothing is to change. */
+  public boolean isAbandoned() {
+    return exitCode != 0 && !isIrreversible;
+  }
+
+  public boolean differs() {
+    return rows.valueStream().anyMatch(row -> !row.path("action").asText().equals("keep"));
+  }
+
+  /** If the run was abandoned, takes its changes back, the last one first. */
+  public void takeBack() {
+    if (!isAbandoned()) {
+      return;
+    }
+    boolean isWhole = true;
+    for (Row row : reversible.reversed()) {
+      if (!row.run(row.undo)) {
+        isWhole = false;
+        row.action("stuck");
+      } else if (row.fields.path("action").asText().equals("add")) {
+        row.id(null);
+      }
+    }
+    for (JsonNode row : rows) {
+      String action = row.path("action").asText();
+      if (!action.matches("keep|skip|refused|stuck")) {
+        ((ObjectNode) row)
+            .put("action", "skip")
+            .put("detail", "to " + action + ", once nothing is refused");
+      }
+    }
+    output.note(
+        reversible.isEmpty()
+            ? "Because of a refusal, nothing changes."
+            : "Because of a refusal, the changes were taken back"
+                + (isWhole ? "." : ", except those marked stuck."));
+  }
+
+  public boolean isDryRun() {
     return dryRun;
   }
 
@@ -115,8 +179,6 @@ public final class Report {
    */
   public int print(boolean withKinds) {
     output.table(json, rows, COLUMNS.subList(withKinds ? 0 : 1, COLUMNS.size()));
-    boolean differs =
-        rows.valueStream().anyMatch(row -> !row.path("action").asText().equals("keep"));
-    return dryRun && differs ? ExitCodes.ATTENTION : exitCode;
+    return exitCode;
   }
 }

@@ -90,13 +90,18 @@ public final class RuleChanges {
     queryIds.put(name, Optional.ofNullable(id));
   }
 
-  /** The coordinator says which settings differ, since nobody may read a saved secret. */
-  public void saveDestinations() {
+  /**
+   * Adds their rows to the report, and returns the steps that save them. The coordinator says which
+   * settings differ, since nobody may read a saved secret.
+   */
+  public List<Runnable> planDestinations() {
+    List<Runnable> steps = new ArrayList<>();
     manifest.destinations.forEach(
         (name, body) -> {
           Report.Row row = report.add("destination", name, "keep", null);
-          row.attempt(() -> saveDestination(name, body, row));
+          steps.add(() -> row.attempt(() -> saveDestination(name, body, row)));
         });
+    return steps;
   }
 
   private void saveDestination(String name, ObjectNode body, Report.Row row) {
@@ -115,6 +120,11 @@ public final class RuleChanges {
     if (!report.isDryRun() && !action.equals("keep")) {
       report.note(action + " destination " + name);
       client.call(Request.put(path, body));
+      if (action.equals("add")) {
+        row.undoBy(() -> client.call(Request.delete(path)));
+      } else {
+        row.isFinal();
+      }
     }
     kinds.put(name, body.path("kind").asText());
   }
@@ -192,7 +202,7 @@ public final class RuleChanges {
             match.same() == null ? null : match.same().path("id").asText());
     if (!queryIds.containsKey(rule.query()) || !kinds.containsKey(rule.destination())) {
       row.action("skip");
-      row.detail("its query or its destination was refused");
+      row.detail("its query or its destination is not saved");
     } else if (!isKept) {
       row.detail(
           match.stale().isEmpty() ? null : "restarts " + String.join(", ", idsOf(match.stale())));
@@ -220,11 +230,15 @@ public final class RuleChanges {
     }
     String id = handover.add(body);
     row.id(id);
+    if (match.same() == null) {
+      row.undoBy(() -> client.call(Request.delete(RULES + "/" + id)));
+    }
     if (!old.isEmpty()) {
       endings.put(
           row,
           () -> {
             handover.await(() -> firing(idsOf(old)), () -> firing(List.of(id)));
+            row.isFinal();
             match.stale().forEach(this::remove);
           });
     }

@@ -30,7 +30,8 @@ record Setting(Path file, String place, JsonNode json) {
 
   static Setting read(Path file) throws IOException {
     try {
-      return new Setting(file, "", YAML.readTree(TextFiles.read(file)));
+      // Text that was pasted from a page has no-break spaces, which YAML takes for letters.
+      return new Setting(file, "", YAML.readTree(TextFiles.read(file).replace('\u00a0', ' ')));
     } catch (JacksonException e) {
       String line =
           e.getLocation() == null ? "" : "near line " + e.getLocation().getLineNr() + ", ";
@@ -93,7 +94,10 @@ record Setting(Path file, String place, JsonNode json) {
 
   String text() {
     if (!json.isTextual() || json.asText().isEmpty()) {
-      throw wrong(isGiven() ? "expected text; put quotes around a number" : "it is required");
+      throw wrong(
+          json.isMissingNode() || json.isNull() || json.isTextual()
+              ? "it is required"
+              : "expected text; put quotes around a number");
     }
     return json.asText();
   }

@@ -1,5 +1,7 @@
 package org.highwater.cli.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,14 +11,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.highwater.cli.apply.ListChanges;
 import org.highwater.cli.apply.Manifest;
 import org.highwater.cli.apply.Report;
 import org.highwater.cli.apply.RuleChanges;
 import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.BatchResult;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.core.json.DeviceNames;
@@ -32,7 +35,7 @@ import picocli.CommandLine.Option;
       "Make your queries, alert rules, destinations and lists match files kept in version control.",
       "Queries are matched by name. A changed one is edited, and keeps its id, history and alerts."
           + " One with another key, measure, window, KEEP or EARLY is added before the old one is cancelled."
-          + " No epoch goes unanswered, and what is refused stays as it was."
+          + " No epoch goes unanswered, and a refusal leaves everything as it was."
     },
     footerHeading = "%nA .yaml file:%n",
     footer = {
@@ -64,59 +67,139 @@ final class ApplyCommand extends RemoteCommand {
       description = "Only say what would be done or refused; exit with 7 if there is any.")
   boolean dryRun;
 
-  /** Each thing is saved before what uses it, and removed after. */
+  /** A batch may have 2,000 queries and 4 MB. */
+  private static final int BATCH_QUERIES = 500;
+
+  /** Every run is first rehearsed, so that most refusals come before any change. */
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
     List<Path> queryFiles = files.stream().filter(file -> !Manifest.isOne(file)).toList();
     Manifest manifest =
         Manifest.read(files.stream().filter(Manifest::isOne).toList(), environment());
     Map<String, QueryRequest> wanted = read(queryFiles, DeviceNames.of(client::deviceNames));
-    JsonNode caller = client.call(Request.get("/v1/me"));
-    String owner = caller.path("owner").asText();
-    Map<String, List<JsonNode>> standing = standingByName(client, owner);
-    Set<String> pruned =
-        new TreeSet<>(prune && !queryFiles.isEmpty() ? standing.keySet() : Set.of());
-    pruned.removeAll(wanted.keySet());
-    Report report = new Report(output, dryRun);
-    ListChanges lists = new ListChanges(client, owner, manifest, report);
-    RuleChanges rules = new RuleChanges(client, owner, manifest, report);
-    rules.findQueries(wanted, pruned, name -> QueryNames.idOf(client, name));
-
-    lists.save();
-    rules.saveDestinations();
-    DryRun forecast = new DryRun(client, caller);
-    Consumer<String> changeQuery =
-        name -> {
-          Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
-          Report.Row row = report.add("query", name, change.action(), change.keptId());
-          Runnable steps =
-              () -> {
-                row.detail(change.consequence(client, owner));
-                if (!dryRun) {
-                  row.id(change.carryOut(client, owner));
-                } else if (!lists.rehearse(change.wanted(), () -> forecast.rehearse(change))) {
-                  row.detail("it can be priced only once its list is saved");
-                }
-              };
-          if (change.wanted() == null) {
-            row.prune(steps);
-          } else if (!change.isNeeded() || row.attempt(steps)) {
-            rules.queryStands(name, row.id() == null ? change.staleId() : row.id());
-          }
-        };
-    wanted.keySet().forEach(changeQuery);
-    rules.save(prune);
-    pruned.forEach(changeQuery);
-    if (prune) {
-      standing.keySet().removeIf(name -> !wanted.containsKey(name) && !pruned.contains(name));
-      lists.prune(
-          wanted.values(),
-          standing.values().stream()
-              .flatMap(List::stream)
-              .map(query -> query.path("id").asText())
-              .toList());
+    Report report = new Report(output, true);
+    new Pass(client, manifest, wanted, report).run(prune && !queryFiles.isEmpty());
+    if (!dryRun && report.differs() && !report.isAbandoned()) {
+      report = new Report(output, false);
+      new Pass(client, manifest, wanted, report).run(prune && !queryFiles.isEmpty());
     }
-    return report.print(queryFiles.size() < files.size());
+    report.takeBack();
+    int exitCode = report.print(queryFiles.size() < files.size());
+    return dryRun && report.differs() ? ExitCodes.ATTENTION : exitCode;
+  }
+
+  private record Step(String name, Change change, Report.Row row) {}
+
+  /**
+   * One way through the files. Each thing is saved before what uses it, and removed after. What can
+   * be taken back comes first.
+   */
+  private final class Pass {
+    private final HighwaterClient client;
+    private final Map<String, QueryRequest> wanted;
+    private final Report report;
+    private final String owner;
+    private final Map<String, List<JsonNode>> standing;
+    private final ListChanges lists;
+    private final RuleChanges rules;
+    private final DryRun forecast;
+
+    Pass(
+        HighwaterClient client,
+        Manifest manifest,
+        Map<String, QueryRequest> wanted,
+        Report report) {
+      this.client = client;
+      this.wanted = wanted;
+      this.report = report;
+      JsonNode caller = client.call(Request.get("/v1/me"));
+      owner = caller.path("owner").asText();
+      standing = standingByName(client, owner);
+      lists = new ListChanges(client, owner, manifest, report);
+      rules = new RuleChanges(client, owner, manifest, report);
+      forecast = new DryRun(client, caller);
+    }
+
+    void run(boolean prunesQueries) {
+      Set<String> pruned = new TreeSet<>(prunesQueries ? standing.keySet() : Set.of());
+      pruned.removeAll(wanted.keySet());
+      rules.findQueries(wanted, pruned, name -> QueryNames.idOf(client, name));
+
+      lists.save();
+      List<Runnable> destinations = rules.planDestinations();
+      List<Step> steps = wanted.keySet().stream().map(this::plan).toList();
+      steps.stream().filter(step -> step.change().staysInPlace()).forEach(this::change);
+      addAll(steps.stream().filter(step -> step.change().isAddition()).toList());
+      destinations.forEach(Runnable::run);
+      steps.stream().filter(step -> !step.change().stale().isEmpty()).forEach(this::change);
+      rules.save(prune);
+      pruned.stream().map(this::plan).forEach(step -> step.row().prune(() -> carryOut(step)));
+      if (prune) {
+        standing.keySet().removeIf(name -> !wanted.containsKey(name) && !pruned.contains(name));
+        lists.prune(
+            wanted.values(),
+            standing.values().stream()
+                .flatMap(List::stream)
+                .map(query -> query.path("id").asText())
+                .toList());
+      }
+    }
+
+    private Step plan(String name) {
+      Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
+      return new Step(name, change, report.add("query", name, change.action(), change.keptId()));
+    }
+
+    private void change(Step step) {
+      Report.Row row = step.row();
+      if (!step.change().isNeeded() || row.attempt(() -> carryOut(step))) {
+        rules.queryStands(step.name(), row.id() == null ? step.change().staleId() : row.id());
+      }
+    }
+
+    private void carryOut(Step step) {
+      Change change = step.change();
+      Report.Row row = step.row();
+      row.detail(change.consequence(client, owner));
+      if (!report.isDryRun()) {
+        row.id(change.carryOut(client, owner));
+        if (change.staysInPlace()) {
+          row.undoBy(() -> change.undoEdit(client));
+        } else {
+          row.isFinal();
+        }
+      } else if (!lists.rehearse(change.wanted(), () -> forecast.rehearse(change))) {
+        row.detail("it can be priced only once its list is saved");
+      }
+    }
+
+    /** In batches, since each submission waits until every switch has it. */
+    private void addAll(List<Step> steps) {
+      if (report.isDryRun()) {
+        steps.forEach(this::change);
+        return;
+      }
+      for (int from = 0; from < steps.size() && !report.isAbandoned(); from += BATCH_QUERIES) {
+        List<Step> batch = steps.subList(from, Math.min(steps.size(), from + BATCH_QUERIES));
+        List<BatchResult> results =
+            client.submitRequests(
+                batch.stream().map(step -> requireNonNull(step.change().wanted())).toList(), null);
+        for (int at = 0; at < batch.size(); at++) {
+          noteAdded(batch.get(at), results.get(at));
+        }
+      }
+    }
+
+    private void noteAdded(Step step, BatchResult result) {
+      step.row()
+          .run(
+              () -> {
+                String id = result.saved().id();
+                step.row().id(id);
+                step.row().undoBy(() -> client.cancel(id));
+                rules.queryStands(step.name(), id);
+              });
+    }
   }
 
   /** All files are read and checked before anything changes. */

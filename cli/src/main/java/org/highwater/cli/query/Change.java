@@ -62,6 +62,22 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
     return kept != null && !isAsWanted(QueryJson.parse(kept.path("query")), wanted);
   }
 
+  /** Whether the one standing query is as wanted, or only needs an edit. */
+  boolean staysInPlace() {
+    return kept != null && stale.isEmpty();
+  }
+
+  boolean isAddition() {
+    return kept == null && stale.isEmpty();
+  }
+
+  void undoEdit(HighwaterClient client) {
+    JsonNode before = requireNonNull(kept);
+    client.edit(
+        before.path("id").asText(),
+        QueryJson.patchTo(QueryRequest.of(QueryJson.parse(before.path("query")))));
+  }
+
   boolean isNeeded() {
     return kept == null || isEdit() || !stale.isEmpty();
   }

@@ -2,6 +2,7 @@ package org.highwater.cli.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.remote.ExitCodes;
 import org.highwater.client.HighwaterClient;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.QueryRequest;
@@ -46,6 +47,7 @@ final class DryRun {
               || (addedShare > 0 && share + addedShare > maxShare);
       if (isOverQuota || !(verdict.equals("fits") || verdict.equals("over_quota"))) {
         throw new CommandException(
+            ExitCodes.REFUSED,
             explained.path("detail").asText("the changes before it use up the quota"));
       }
       queries += kept == null ? 1 : 0;

@@ -35,6 +35,13 @@ class ManifestTest {
     assertThat(manifest.hasRules).isFalse();
   }
 
+  @Test
+  void pastedNoBreakSpacesAreSpaces() throws IOException {
+    assertThat(read("rules:\n\u00a0\u00a0- query:\u00a0a\n    to: b").rules)
+        .extracting(Manifest.Rule::query)
+        .containsExactly("a");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -52,6 +59,7 @@ class ManifestTest {
           rules:                                                                   | rules: expected a list
           rule: []                                                                 | and not rule
           rules: [{query: a}]                                                      | rules[1].to: it is required
+          rules: [{query: a, to: }]                                                | rules[1].to: it is required
           rules: [{query: a, to: b, for: 10}]                                      | rules[1].for: expected a duration
           rules: [{query: a, to: b, on: []}]                                       | rules[1].on: expected keys
           rules: [{query: a, to: b}, {query: a, to: b, for: 5s}]                   | rules[2]: an earlier rule is the same

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.ExitCodes;
 import org.highwater.client.HighwaterClient;
 import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +39,8 @@ class RefusedChangesTest {
           + " 'query': {'name': 'floods', 'key': ['dst_ip'], 'measure': 'bytes',"
           + " 'threshold': {'absolute': 100}, 'epsilon': 0.1}}";
 
+  private static final String ADDED = "{'status': 201, 'body': {'id': 'q-2', 'first_epoch': 10}}";
+
   @TempDir Path directory;
   private final Map<String, String> replies =
       new ConcurrentHashMap<>(
@@ -50,6 +53,8 @@ class RefusedChangesTest {
               "GET /v1/alerts/destinations",
                   "{'destinations': [{'name': 'bgp', 'kind': 'blackhole'}]}",
               "POST /v1/queries", "{'id': 'q-2', 'first_epoch': 10}",
+              "POST /v1/queries/explain", "{'verdict': 'fits'}",
+              "POST /v1/queries/batch", "{'results': [" + ADDED + "]}",
               "DELETE /v1/queries/q-1", "{'last_epoch': 12}",
               "DELETE /v1/queries/q-2", "{'last_epoch': 12}"));
   private final List<String> changes = new CopyOnWriteArrayList<>();
@@ -68,7 +73,7 @@ class RefusedChangesTest {
         "/",
         exchange -> {
           String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
-          if (!request.startsWith("GET") && replies.containsKey(request)) {
+          if (!request.matches("GET.*|.*/explain") && replies.containsKey(request)) {
             changes.add(request);
           }
           bodies.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
@@ -112,10 +117,66 @@ class RefusedChangesTest {
   @ValueSource(booleans = {false, true})
   void aQueryIsPrunedOnlyIfNothingWasRefused(boolean isRefused) throws IOException {
     if (isRefused) {
-      replies.remove("POST /v1/queries");
+      replies.put("POST /v1/queries/batch", "{'results': [{'status': 422, 'body': {}}]}");
     }
     apply("dst_ip", "renamed", false);
     assertThat(changes.contains("DELETE /v1/queries/q-1")).isNotEqualTo(isRefused);
+  }
+
+  @Test
+  void aRefusalThatTheRehearsalFindsLeavesTheListUnsaved() throws IOException {
+    replies.put("POST /v1/queries/explain", "{'verdict': 'does_not_fit', 'detail': 'too fine'}");
+    assertThat(applyWithList("add", named("a"), "")).isEqualTo(ExitCodes.REFUSED);
+    assertThat(changes).isEmpty();
+    assertThat(printed.toString()).contains("too fine", "nothing changes");
+  }
+
+  @Test
+  void aLaterRefusalTakesBackTheQueriesAndTheListBeforeIt() throws IOException {
+    replies.put(
+        "POST /v1/queries/batch", "{'results': [{'status': 422, 'body': {}}, " + ADDED + "]}");
+    replies.put("POST /v1/queries/q-1/explain", "{'verdict': 'fits'}");
+    replies.put("PATCH /v1/queries/q-1", "{'id': 'q-1', 'version': 2, 'from_epoch': 10}");
+    replies.put("GET /v1/lists/peers", "{'version': 1, 'entries': {'10.0.0.0/8': 'old'}}");
+    String edited = named("floods").replace("100", "200");
+    assertThat(applyWithList("replace", named("a") + named("b") + edited, ""))
+        .isEqualTo(ExitCodes.REFUSED);
+    assertThat(changes)
+        .containsExactly(
+            "PUT /v1/lists/peers",
+            "PATCH /v1/queries/q-1",
+            "POST /v1/queries/batch",
+            "DELETE /v1/queries/q-2",
+            "PATCH /v1/queries/q-1",
+            "PUT /v1/lists/peers");
+    assertThat(bodies.get("PATCH /v1/queries/q-1")).contains("\"absolute\":100");
+    assertThat(bodies.get("PUT /v1/lists/peers"))
+        .isEqualTo("{\"entries\":{\"10.0.0.0/8\":\"old\"}}");
+  }
+
+  @Test
+  void aRefusedRuleTakesBackItsNewQueryAndTheNewList() throws IOException {
+    replies.put("GET /v1/queries/q-2", FLOODS.replace("q-1", "q-2"));
+    replies.put("DELETE /v1/lists/peers", "{}");
+    assertThat(applyWithList("add", named("a"), "rules: [{query: a, to: bgp}]")).isNotZero();
+    assertThat(changes).endsWith("DELETE /v1/queries/q-2", "DELETE /v1/lists/peers");
+    assertThat(printed.toString()).contains("the changes were taken back.");
+  }
+
+  private static String named(String name) {
+    return "SELECT dst_ip HAVING bytes > 100 WITHIN 10% NAMED '" + name + "';";
+  }
+
+  private int applyWithList(String action, String queries, String rules) throws IOException {
+    replies.put("POST /v1/lists/peers/explain", "{'action': '" + action + "'}");
+    replies.put("PUT /v1/lists/peers", "{}");
+    Files.writeString(directory.resolve("peers.csv"), "10.0.0.0/8,new");
+    ApplyCommand apply = new ApplyCommand();
+    apply.files =
+        List.of(
+            Files.writeString(directory.resolve("queries"), queries),
+            Files.writeString(directory.resolve("a.yaml"), "lists: {peers: peers.csv}\n" + rules));
+    return apply.run(client, output);
   }
 
   @ParameterizedTest

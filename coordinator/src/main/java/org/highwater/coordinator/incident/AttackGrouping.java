@@ -79,7 +79,8 @@ final class AttackGrouping {
     List<Attack> onDestinations =
         attacks.stream().filter(one -> one.target().isDestination()).toList();
     attacks.removeIf(
-        attack -> !attack.target().isDestination() && attachIfCoincident(attack, onDestinations, labels));
+        attack ->
+            !attack.target().isDestination() && attachIfCoincident(attack, onDestinations, labels));
     return attacks;
   }
 

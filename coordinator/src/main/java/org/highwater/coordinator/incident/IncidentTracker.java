@@ -179,9 +179,7 @@ final class IncidentTracker {
               });
       return sharing.stream()
           .findFirst()
-          .or(
-              () ->
-                  unclaimed.stream().filter(wider -> narrows(attack, wider)).findFirst());
+          .or(() -> unclaimed.stream().filter(wider -> narrows(attack, wider)).findFirst());
     }
 
     /** A source or a port may only coincide with a flood, which must then account for its peak. */

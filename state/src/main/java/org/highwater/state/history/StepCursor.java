@@ -69,7 +69,8 @@ final class StepCursor {
   /** The point that was read last, with the selected keys, the largest first. */
   Selected select(long startMs, Selection selection) {
     int[] listed = sum.listed();
-    List<Integer> shown = largest(selection.key() == null ? listed : only(selection.key()), selection.top());
+    List<Integer> shown =
+        largest(selection.key() == null ? listed : only(selection.key()), selection.top());
     boolean[] isShown = new boolean[codec.keyCount()];
     List<ListedKey> keys = new ArrayList<>();
     for (int number : shown) {

@@ -157,12 +157,12 @@ class CommandLineIT {
         .contains("rules[1].to");
 
     Files.writeString(file, "rules: []\nlists: {}\ndestinations: {}");
-    assertThat(foretoldAndApplied(" --prune", files))
-        .contains("siren,remove", "list,peers,refused");
-    assertThat(standingRulesOf("git")).isEmpty();
+    assertThat(foretoldAndApplied(" --prune", files)).contains("siren,skip", "list,peers,refused");
+    assertThat(standingRulesOf("git")).hasSize(1);
     Files.writeString(queries, "");
     assertThat(foretoldAndApplied(" --prune", files))
-        .contains("by-peer,cancel", "list,peers,remove");
+        .contains("siren,remove", "by-peer,cancel", "list,peers,remove");
+    assertThat(standingRulesOf("git")).isEmpty();
     assertThat(run("alert destination list --csv").ok().out())
         .containsPattern("siren,webhook,[^,]*,true");
   }
@@ -277,8 +277,9 @@ class CommandLineIT {
 
     for (String dryRun : List.of(" --dry-run", "")) {
       assertThat(run("query apply --csv" + dryRun, eve, "-f", file).out())
-          .contains("long,refused", "first,add", "second,refused");
+          .contains("long,refused", "first,skip", "second,refused");
     }
+    run("query show first", eve).exits(ExitCodes.NOT_FOUND);
   }
 
   @Test

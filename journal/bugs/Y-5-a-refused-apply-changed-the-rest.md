@@ -1,0 +1,24 @@
+# Y-5. A refused `apply` changed everything else
+
+**Fixed.** A refusal leaves things as they were.
+
+## How it showed
+
+Files had a new list, a query that fits and one that does not. `query apply` ended with exit code 3, and had saved the list and the first query. A pipeline that fails would so leave a cluster that matches no commit.
+
+## Cause
+
+A refusal ended only that one change, by design.
+
+## Fix
+
+Every run is first rehearsed as a dry run, and stops there if anything is refused. A rehearsal cannot price a query on an unsaved list, add up several queries' costs, or foretell a rule's refusal.
+So the real run does first what can be taken back: lists, edits, new queries, new destinations and new rules. A refusal undoes those, the last one first. A list or an edit that is taken back gets a further version, and may have been in force for an epoch.
+Once a query, a rule or a destination has been replaced for good, a refusal ends only its own change, as before.
+
+One transaction in the log would be exact. It lost by reasoning: a list's delivery and a rule's handover take up to minutes, and cannot be one entry.
+The cost is that a change which fits only after another in the same files is now refused, and needs two runs.
+
+## Test
+
+`RefusedChangesTest` has a refusal in the rehearsal, one in the batch of new queries, and one of a rule. Two tests of `CommandLineIT` asserted that the rest was changed, and now assert that it is not.
