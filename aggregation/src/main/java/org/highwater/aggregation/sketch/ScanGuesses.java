@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -99,25 +100,12 @@ public final class ScanGuesses {
     ToDoubleFunction<PlannedQuery> threshold =
         query -> FirstGuess.threshold(query, totals.getOrDefault(query.query().measure(), 0.0));
     Map<Shared, List<PlannedQuery>> earlier = byScan(before);
-    Map<Long, PlannedQuery> unguessed = new HashMap<>();
+    List<List<PlannedQuery>> unguessed = new ArrayList<>();
     byScan(queries)
         .forEach(
             (scan, now) -> {
-              List<PlannedQuery> then = earlier.getOrDefault(scan, List.of());
-              long name = now.getFirst().number();
-              Last last = then.isEmpty() ? null : byQuery.get(then.getFirst().number());
-              if (last != null && !byQuery.containsKey(name)) {
-                byQuery.put(name, last.namedBy(name));
-              }
-              PlannedQuery lowest = Collections.min(now, comparingDouble(threshold));
-              double change =
-                  threshold.applyAsDouble(lowest)
-                      / then.stream().mapToDouble(threshold).min().orElse(0);
-              Last own = byQuery.get(name);
-              if (own == null
-                  ? now.stream().anyMatch(query -> query.firstEpoch() == epoch)
-                  : own.epoch() < epoch && (change > MAX_CHANGE || change < 1 / MAX_CHANGE)) {
-                unguessed.put(name, lowest);
+              if (needsNewGuess(epoch, earlier.getOrDefault(scan, List.of()), now, threshold)) {
+                unguessed.add(now);
               }
             });
     if (rows == null
@@ -125,14 +113,33 @@ public final class ScanGuesses {
         || unguessed.size() > MAX_NEW_QUERIES) {
       return;
     }
-    unguessed.forEach(
-        (name, query) -> {
-          if (rows.schema().indexOf(query.measurement().id()) >= 0) {
-            Scan scan =
-                FirstGuess.of(query, rows.of(query.measurement()), threshold.applyAsDouble(query));
-            byQuery.put(name, new Last(epoch, scan, /* isMadeUp= */ true).namedBy(name));
-          }
-        });
+    for (List<PlannedQuery> sharing : unguessed) {
+      PlannedQuery lowest = Collections.min(sharing, comparingDouble(threshold));
+      if (rows.schema().indexOf(lowest.measurement().id()) >= 0) {
+        Scan scan =
+            FirstGuess.of(lowest, rows.of(lowest.measurement()), threshold.applyAsDouble(lowest));
+        long name = sharing.getFirst().number();
+        byQuery.put(name, new Last(epoch, scan, /* isMadeUp= */ true).namedBy(name));
+      }
+    }
+  }
+
+  /** Hands one scan's guess on to its first query, and tells whether that guess will not do. */
+  private boolean needsNewGuess(
+      long epoch,
+      List<PlannedQuery> then,
+      List<PlannedQuery> now,
+      ToDoubleFunction<PlannedQuery> threshold) {
+    long name = now.getFirst().number();
+    Last last = then.isEmpty() ? null : byQuery.get(then.getFirst().number());
+    if (last == null) {
+      return now.stream().anyMatch(query -> query.firstEpoch() == epoch);
+    }
+    byQuery.computeIfAbsent(name, last::namedBy);
+    double change =
+        now.stream().mapToDouble(threshold).min().orElseThrow()
+            / then.stream().mapToDouble(threshold).min().orElseThrow();
+    return last.epoch() < epoch && (change > MAX_CHANGE || change < 1 / MAX_CHANGE);
   }
 
   /** Each list is in the order of the queries' numbers. */
