@@ -23,7 +23,8 @@ The report goes ahead of all spare copies, as the frames do that a peer asks for
 We had guessed that one lost packet makes a switch leave. In the simulation it does not: the seal comes 200 ms late, the home answers 350 ms after that, and the switch waits for 750.
 Two losses in a row do. The seal is then at the home after 600 ms, but its acknowledgement would follow at 950. The switch left at 750, sent its whole epoch again, and had to come back later.
 
-A home now acknowledges at once a seal that comes over 200 ms after the close. In a calm fleet that is a few dozen messages an epoch, and in a storm one for each switch.
+A home now acknowledges at once a seal that comes over 200 ms after both the close and its last acknowledgement to that switch. In a calm fleet that is a few dozen messages an epoch.
+The first form lacked the second condition, and so sent a needless message to every switch on a full uplink. With it, one coordinator was left out of the view in `FullLinksTest`, whose links are short of capacity. How the one led to the other was not traced.
 More patience at the switch was the alternative, and would have delayed every real failover. `SwitchLinksTest` has both cases.
 
 ## The question for many machines

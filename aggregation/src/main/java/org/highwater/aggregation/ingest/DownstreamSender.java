@@ -219,6 +219,7 @@ final class DownstreamSender {
 
   private void send(SwitchSession session, Downstream.Builder news, long now) {
     news.setNextWithinMs(Math.clamp(session.dueMs - now, 0, Epochs.LENGTH_MS));
+    session.acknowledgedMs = session.unacknowledgedBytes > 0 ? now : session.acknowledgedMs;
     session.unacknowledgedBytes = 0;
     if (!session.toldGreeting.equals(mesh.greeting())) {
       session.toldGreeting = mesh.greeting();

@@ -623,18 +623,19 @@ public final class Ingest implements Connection.Listener {
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES
-        || (seal != null && mayHaveBeenResent(head.epoch()))) {
+        || (seal != null && isRunningOutOfPatience(session, head.epoch()))) {
       toAcknowledge.add(session);
     }
   }
 
   /**
-   * Whether TCP may have had to send a seal again that has just come. Its switch has then used up
-   * part of its patience, and would leave this home before an answer in the usual time.
+   * Whether a switch whose seal has just come could leave this home before an answer in the usual
+   * time. TCP may have had to send the seal again, and no acknowledgement has renewed the wait.
    */
-  private boolean mayHaveBeenResent(long epoch) {
+  private boolean isRunningOutOfPatience(SwitchSession session, long epoch) {
     long lateMs = mesh.time().nowMs() - Epochs.closeMs(epoch);
-    return lateMs >= TimeBudget.PAUSE_TOLERANCE_MS && lateMs < Epochs.DEADLINE_MS;
+    long waitedMs = Math.min(lateMs, session.heardMs - session.acknowledgedMs);
+    return waitedMs >= TimeBudget.PAUSE_TOLERANCE_MS && lateMs < Epochs.DEADLINE_MS;
   }
 
   private boolean mustWait(HeldSeals.Seal seal) {

@@ -120,6 +120,9 @@ final class SwitchSession {
   long framesReceived;
   int unacknowledgedBytes;
 
+  /** When some of its frames were last acknowledged. */
+  long acknowledgedMs = Long.MIN_VALUE / 2;
+
   /** Whether the store has been too full for one of its frames, which it has yet to be told. */
   boolean lostFrames;
 
