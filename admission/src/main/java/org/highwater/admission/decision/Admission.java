@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -86,7 +87,11 @@ public final class Admission implements AutoCloseable {
    * close. The other half of the cores is left to reports. See journal/where-a-submission-waits.md.
    */
   private static final ForkJoinPool REFRESHING =
-      new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
+      new ForkJoinPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
+          Admission::refreshingThread,
+          null,
+          /* asyncMode= */ false);
 
   private final AdmissionPolicy policy;
   private final Fleet fleet;
@@ -469,6 +474,14 @@ public final class Admission implements AutoCloseable {
     REFRESHING.submit(() -> policy.refresh(believed, catalog.get())).join();
     schedule.refreshed(weights, startMs, nowMs());
     coveredEpoch = lastToldEpoch(recentStats, lookedMs);
+  }
+
+  /** On full cores a refresh can outlast an epoch, and must then give way to its merge. */
+  private static ForkJoinWorkerThread refreshingThread(ForkJoinPool pool) {
+    ForkJoinWorkerThread thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
+    thread.setName("admission-refresh");
+    thread.setPriority(Thread.MIN_PRIORITY);
+    return thread;
   }
 
   private static long roundAt(long clusterTimeMs) {
