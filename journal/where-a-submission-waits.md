@@ -48,10 +48,26 @@ In [the second run](where-the-time-goes.md#the-second-run) a submission took 737
 
 | change | what it gains |
 | --- | --- |
-| A refresh unpacks, pools and prices on half of the cores, and the traffic's mix is not looked at during a merge | The same work ends sooner |
+| A refresh unpacks, pools and prices on half of the cores, at a low priority, and the traffic's mix is not looked at during a merge | With 2,500 real switches at a load of 80 to 105, the median refresh took 133 ms against 157 where requests came, and 322 against 546 elsewhere. The longest took 1.1 s against 2.7. That is one run each |
 | The Java client stays up to 6 s with a coordinator that still says it is ready. It asks within the 2 s, so a dead one costs no more than before | No coordinator is woken for nothing. Not timed |
 | A retry's key is looked up first | Not timed |
 | A large fleet keeps the window of its statistics | Not timed by itself |
 | A quota's snapshot without forecasts is made once, and not for each query of a limited token | Found by reading: each took as long as a calm refresh |
 
-**One entry for a whole batch lost.** A batch that was alone could draft for 2.5 s, to save a commit of 0.8 s. With 2,500 real switches in three sites, at a load of 100, its one commit took 1,485 ms, where two took 873 and 755. The batch took 4.6 s against 4.4, once each.
+**One entry for a whole batch lost.** A batch that was alone could draft for 2.5 s, to save a commit of 0.8 s. With 2,500 real switches in three sites, at a load of 100, its one commit took 1,485 ms, where two took 873 and 755. The batch took 4.6 s against 4.4, once each. About 600 ms of that commit passed before any coordinator applied the entry, and applying it held the log's thread for 400 to 700.
+
+The low priority came after those runs. In a recorded storm on starved cores a refresh had taken up to 17 s, across three merges. That storm collapsed after its kills with either priority, as it did before these changes at a like load.
+
+### What is measured, and what is missed
+
+All are single live runs on `wide`, on a machine that other work kept busy.
+
+| | asked | measured | load |
+| --- | --- | --- | ---: |
+| the 500 as a batch, in three sites with 2,500 switches | 3 s | 4.7 s before these changes, which hardly touch a batch | 90 |
+| one submission there, of about 80: median; worst | 570 ms at the p99 | 624; 2,206 ms, and before 721; 1,736 | 80 to 105 |
+| the 500 one by one, from eight clients, with five coordinators and 100 switches on 14 cores | 10 s | 10.9 s in new JVMs, and 5.7 s again. That small fleet admits 250 and 286 of them | 85 to 95 |
+| standing after 600 replacements, in virtual time (`lab study capacity --workload wide,seed=58213 --unchecked --epochs 3`) | 495 | 497, from 496, and 494 at the least | |
+
+With 1,500 switches, before these changes, the median submission took 444 ms: 189 to save it, 34 for the switches, 44 to hear of that, and 182 to fix its first epoch. So two commits are most of it, and a leader in another site makes each two round trips.
+The slowest still wait for a switch that is short of processors, or for statistics. A filter that the samples hardly match must wait for those, and that is about one request in 100, so it sets the p99.
