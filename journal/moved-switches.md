@@ -31,3 +31,5 @@ More patience at the switch was the alternative, and would have delayed every re
 
 With these two changes, and the rule for large epochs that [was not run](many-sites.md#what-the-runs-changed), are 20,000 switches on time through a site's loss and return, and what is their calm wait?
 Fifteen coordinators with 2,000 queries need about 120 cores, and the lost packets are those of a real network. Four cores could not even carry 400 of these switches.
+
+The first run left a second question. Machines of 2,000 players each dropped up to 5% of their packets at their own tunnels, which no real switch shares with 1,999 others. What is left of the wait with a third as many on each?
