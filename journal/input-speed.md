@@ -60,3 +60,5 @@ For sFlow the socket and the counting take as long again as the collector, so `r
 
 **Live capture has been seen to carry 360,000 packets a second, which is 3% of a full link.** The sender was the limit. By its cost, one core would carry 2 to 3 million with one query, without the kernel's work of filling the ring.
 Twelve million would take four to six cores for reading and parsing, each on a ring of its own, and more for the kernel. Today one thread at a time reads all rings, so a full link cannot be captured.
+
+[intake-path.md](intake-path.md) has the next attempt at the listeners.
