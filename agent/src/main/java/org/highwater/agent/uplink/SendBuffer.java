@@ -242,6 +242,12 @@ final class SendBuffer {
     return null;
   }
 
+  /** Sent or not; 0 if the epoch is not held. */
+  int bytesOf(long epoch) {
+    Held held = epochs.get(epoch);
+    return held == null ? 0 : held.bytes;
+  }
+
   long unsentBytes(long firstEpoch) {
     long sum = 0;
     for (Held held : epochs.values()) {

@@ -72,6 +72,9 @@ final class Sender {
   private long waitingSinceMs;
   private long sealedEpoch;
 
+  /** Whether that epoch's frames were more than one window of the pacer. */
+  private boolean isBusy;
+
   /** Since when frames have been waiting though the pacer had room for them. */
   private long heldUpSinceMs = Long.MAX_VALUE;
 
@@ -83,7 +86,10 @@ final class Sender {
 
   void enqueue(long epoch, byte[] frame, boolean sealed) {
     buffer.add(epoch, frame, sealed);
-    sealedEpoch = sealed ? Math.max(epoch, sealedEpoch) : sealedEpoch;
+    if (sealed && epoch > sealedEpoch) {
+      sealedEpoch = epoch;
+      isBusy = buffer.bytesOf(epoch) > Budgets.CLOSING_BYTES;
+    }
     if (epoch > newestEpoch) {
       newestEpoch = epoch;
       formerTrafficBytes = newestTrafficBytes;
@@ -357,11 +363,14 @@ final class Sender {
 
   /**
    * A backlog rests from a window before a close until the seal is made, or it would leave the
-   * pacer nothing for that. A switch that is epochs behind has no close to save for.
+   * pacer nothing for that. At a busy switch it rests a window sooner, since the open epoch's frames
+   * that it displaced would fill the last window in its place (journal/storms-and-failures.md). A
+   * switch that is epochs behind has no close to save for.
    */
   private boolean isNearClose(long unixMs) {
     long dueMs = Epochs.closeMs(sealedEpoch + 1);
-    return unixMs >= dueMs - TimeBudget.UPLINK_WINDOW_MS && unixMs < dueMs + TimeBudget.SILENCE_MS;
+    int restMs = (isBusy ? 2 : 1) * TimeBudget.UPLINK_WINDOW_MS;
+    return unixMs >= dueMs - restMs && unixMs < dueMs + TimeBudget.SILENCE_MS;
   }
 
   /** The caller has had the pacer's leave. */
