@@ -74,6 +74,14 @@ final class LocalLog implements AnswerLog {
   }
 
   @Override
+  public @Nullable Answer answer(long query, long epoch, int revision) {
+    return revisions(query, epoch).stream()
+        .filter(each -> each.revision() == revision)
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
   public byte @Nullable [] pane(long query, long epoch, int revision) {
     List<Answer> all = revisions(query, epoch);
     return revision < all.size() ? requireNonNull(all.get(revision).pane()).content() : null;

@@ -7,7 +7,10 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.highwater.core.plan.PlannedQuery;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
@@ -185,15 +188,39 @@ public final class LocalMerge implements AutoCloseable {
    * time revision 0, and after that the next revision wherever it has more contributors.
    */
   public List<Answer> merge(DeviceSet switches) {
+    return merge(switches, catalog.plan().activeIn(epoch), /* isExtension= */ false);
+  }
+
+  /**
+   * Forgets its own answers, and adds these switches to the given ones without reading any other
+   * report, as coordinators do once the earlier contributors' reports are no longer held.
+   *
+   * @param published of different queries without windows
+   */
+  public List<Answer> extend(List<Answer> published, DeviceSet added) {
+    forgetAnswers();
+    var unused = log.propose(published, catalog);
+    Set<Long> numbers = published.stream().map(Answer::query).collect(Collectors.toSet());
+    List<PlannedQuery> queries =
+        catalog.plan().activeIn(epoch).stream()
+            .filter(query -> numbers.contains(query.number()))
+            .toList();
+    return merge(added, queries, /* isExtension= */ true);
+  }
+
+  private List<Answer> merge(DeviceSet switches, List<PlannedQuery> queries, boolean isExtension) {
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
             .setEpoch(epoch)
             .setInitiator("0")
             .setSeed(random.nextLong())
             .setGroups(MergeDispatcher.GROUPS);
-    catalog.plan().activeIn(epoch).forEach(query -> request.addQueries(query.number()));
-    request.addAllGuesses(
-        participants.getFirst().guessScans(epoch, catalog.plan().activeIn(epoch)));
+    queries.forEach(query -> request.addQueries(query.number()));
+    if (isExtension) {
+      request.setExtension(true);
+    } else {
+      request.addAllGuesses(participants.getFirst().guessScans(epoch, queries));
+    }
     for (int i = 0; i < participants.size(); i++) {
       EpochReports held = stores.get(i).epochs().get(epoch);
       DeviceSet whole = held == null ? DeviceSet.EMPTY : DeviceSet.copyOf(held.whole());

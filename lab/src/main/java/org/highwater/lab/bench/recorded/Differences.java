@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 
@@ -39,12 +40,17 @@ final class Differences {
           "it matched %s, and the recording %s".formatted(streamed.traffic(), reference.traffic()));
     }
     if (randomized) {
-      faults.addAll(contradictions(streamed, reference));
-      faults.addAll(contradictions(reference, streamed));
+      faults.addAll(beyondTheirBounds(streamed, reference));
     } else {
       faults.addAll(inKeys(streamed, reference));
     }
     return faults;
+  }
+
+  /** For two answers that were made in different ways, and may differ within their bounds. */
+  static List<String> beyondTheirBounds(Answer one, Answer other) {
+    return Stream.concat(contradictions(one, other).stream(), contradictions(other, one).stream())
+        .toList();
   }
 
   /** The keys of one answer whose intervals the other answer rules out. */

@@ -1,7 +1,5 @@
 package org.highwater.lab.bench.recorded;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -80,11 +78,23 @@ final class RecordingCheck {
       List<Answer> ofAllSwitches;
       try (LocalMerge merge = mergeOf(epoch)) {
         ofAllSwitches = merge.merge();
-        wrong.addAll(compare(byRecordedEpoch.getOrDefault(epoch, List.of()), merge));
+        var references = new ReferenceAnswers(merge, this::isRandomized);
+        wrong.addAll(references.check(byRecordedEpoch.getOrDefault(epoch, List.of())));
+        if (references.extensions() > 0) {
+          settings
+              .progress()
+              .accept(
+                  "%,d revisions of recorded epoch %d were right extensions"
+                      .formatted(references.extensions(), epoch));
+        }
       }
       wrong.addAll(checkExactly(epoch, ofAllSwitches));
     }
     return wrong;
+  }
+
+  private boolean isRandomized(long query) {
+    return recording.plan().queries().get((int) query - 1).measurement().lossyFilter();
   }
 
   private LocalMerge mergeOf(long epoch) {
@@ -98,31 +108,6 @@ final class RecordingCheck {
       }
     }
     return merge;
-  }
-
-  private List<Wrong> compare(List<Claim> claims, LocalMerge merge) {
-    List<Wrong> wrong = new ArrayList<>();
-    claims.stream()
-        .collect(Collectors.groupingBy(claim -> claim.answer().contributors()))
-        .forEach(
-            (contributors, group) -> {
-              merge.forgetAnswers();
-              Map<Long, Answer> references =
-                  merge.merge(contributors).stream()
-                      .collect(Collectors.toMap(Answer::query, answer -> answer));
-              for (Claim claim : group) {
-                long query = claim.answer().query();
-                boolean randomized =
-                    recording.plan().queries().get((int) query - 1).measurement().lossyFilter();
-                List<String> faults =
-                    Differences.between(
-                        claim.answer(), requireNonNull(references.get(query)), randomized);
-                if (!faults.isEmpty()) {
-                  wrong.add(new Wrong(claim, faults));
-                }
-              }
-            });
-    return wrong;
   }
 
   private List<Wrong> checkExactly(long epoch, List<Answer> answers) {
