@@ -12,7 +12,7 @@ The old formula kept time for a merge, a failure's detection, a second merge and
 | Wait for full uplinks, and keep time for one merge | An answer is late or partial only if the merge waited for its cutoff *and* a participant fails in the few hundred ms after it. |
 
 We chose the second. The cutoff is the later of the two-merge time and a full uplink's delivery, but always leaves time for one merge: 1,770 ms at 40, 1,635 at 90, 1,750 at 200, and 1,300 at 300. Nothing changed at the default.
-The cost is real. In `lab sim --scenario FAR_SITES`, seed 28 of the first 60 kills a switch, which forces the cutoff, and cuts the leader off 200 ms after that. The last resort answered with one site's switches. It is marked as K-16.
+The cost is real. In `lab sim --scenario FAR_SITES`, seed 28 of the first 60 kills a switch, which forces the cutoff, and cuts the leader off 200 ms after that. The last resort answered with one site's switches. It is marked as K-16. That seed later ceased to fail, and the marked test now scripts the same faults.
 With round trips of up to 120 and 200 ms, 100 seeds each had no failure. The simulation's elections take no longer with distance, so it flatters a leader's loss.
 
 A merge is now counted as six trips, not eight. We gave the 80 ms that this frees at the default to the scans (`MIN_WORK_MS`, 400 to 480). The merge capacity is then the same at every round trip from 40 ms on, so admission need not know the measured one. It rose by a fifth.

@@ -1,9 +1,17 @@
 package org.highwater.lab.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.answer.DeviceSet;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Scenario;
@@ -98,17 +106,44 @@ class SimulationTest {
   @Test
   @Tag("slow")
   void thePromisesHoldAcrossSitesThatAreUpTo300MsApart() {
-    assertThat(LongStream.rangeClosed(1, 40).filter(seed -> seed != 28).parallel().boxed())
+    assertThat(LongStream.rangeClosed(1, 40).parallel().boxed())
         .flatMap(seed -> acrossFarSites(seed).violations())
         .isEmpty();
   }
 
   @Test
+  @Tag("slow")
   @ExpectedToFail(
       value = "K-16: over long round trips no second merge fits after the cutoff",
       withExceptions = AssertionError.class)
   void aLeaderThatIsLostJustAfterTheCutoffCostsNoContributorAcrossFarSites() {
-    assertThat(acrossFarSites(28).violations()).isEmpty();
+    for (long seed = 21; seed <= 30; seed++) {
+      for (int lostMs = 1_300; lostMs <= 2_100; lostMs += 200) {
+        assertThat(lackedWithTheLeaderLostAt(lostMs, seed)).isEqualTo(DeviceSet.EMPTY);
+      }
+    }
+  }
+
+  /** The healthy switches that a first answer lacks. One that has just died forces the cutoff. */
+  private static DeviceSet lackedWithTheLeaderLostAt(int sinceCloseMs, long seed) {
+    long epoch = Epochs.at(Timeline.START_MS) + 2;
+    SplittableRandom random = new SplittableRandom(seed);
+    Timeline timeline = new Timeline(null);
+    var cluster = new SimulatedCluster(Scenario.FAR_SITES, timeline, random.split());
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(epoch) - 50);
+    cluster.network.crash(cluster.switches.getFirst(), true);
+    timeline.runUntil(Epochs.closeMs(epoch) + sinceCloseMs);
+    Host leader = requireNonNull(cluster.consensus.leader());
+    for (Host peer : cluster.coordinatorHosts().stream().filter(each -> each != leader).toList()) {
+      cluster.network.way(leader, peer).cuts++;
+      cluster.network.way(peer, leader).cuts++;
+    }
+    timeline.runUntil(Epochs.closeMs(epoch + 2));
+    DeviceSet healthy = cluster.enrolled().minus(DeviceSet.parse("0"));
+    return cluster.seen.queries.keySet().stream()
+        .map(query -> healthy.minus(cluster.seen.revisions(query, epoch).getFirst().contributors()))
+        .reduce(DeviceSet.EMPTY, DeviceSet::plus);
   }
 
   @Test
