@@ -104,7 +104,7 @@ It ran at `44286660`, with seed 482907. It took 103 core-hours, of which 49 went
 | 11 of a storm | 2,173; 2,567 | 3,992 to all; six had all |
 | the leader and another killed in it, and the six after | **3,302; 4,787** | 3,303 at the kill, then 3,881 to 3,999 |
 
-The collapse did not recur, and no link was paced until the last two epochs, when one was at 46 MB a second. The election took 580 ms. But **six of the seven epochs after the kills were late,** and a few seals of that time were first read up to 76 s after their close, which we did not trace.
+The collapse did not recur, and no link was paced until the last two epochs, when one was at 46 MB a second. The election took 580 ms. But **six of the seven epochs after the kills were late,** and a few seals of that time were first read up to 76 s after their close, which [was traced afterwards](storms-and-failures.md).
 A submission took 737 ms at the median, and 8.2 s at the p99, over the whole run with its faults.
 
 ## What stands in the way
@@ -116,5 +116,5 @@ In calm, the coordinators wait for over half of the time, so less work would gai
 2. **The last seals:** 90% are read by 91 ms, and the last at 328. The slowest is made at 139, so about 190 ms pass at a busy switch's uplink or on its way.
 3. **A second round of sketches** still followed the assembler's reply in five of those seven epochs, so some guess for a new query does not suit. That is two trips.
 
-In a storm, the tail of the seals is nearly the whole wait: the last is made at 208 ms and read at 1,314. That is the 1,060 ms that a switch plans to take over its closing reports at 2 Mbps. To be sooner, the busiest switches must send less after the close, which costs accuracy or earlier reports.
+In a storm, the tail of the seals is nearly the whole wait: the last is made at 208 ms and read at 1,314. We took that for the time that a switch plans for its closing reports, but it was [mostly two overloaded machines](storms-and-failures.md#the-storms-tail).
 With two of five killed, every epoch waited for its cutoff at 1,750 ms, and three machines then needed 0.8 to 1.7 s for the merge. The cutoff leaves them 1.25 s.

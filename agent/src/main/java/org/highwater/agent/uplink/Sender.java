@@ -363,9 +363,9 @@ final class Sender {
 
   /**
    * A backlog rests from a window before a close until the seal is made, or it would leave the
-   * pacer nothing for that. At a busy switch it rests a window sooner, since the open epoch's frames
-   * that it displaced would fill the last window in its place (journal/storms-and-failures.md). A
-   * switch that is epochs behind has no close to save for.
+   * pacer nothing for that. At a busy switch it rests a window sooner, since the open epoch's
+   * frames that it displaced would fill the last window in its place
+   * (journal/storms-and-failures.md). A switch that is epochs behind has no close to save for.
    */
   private boolean isNearClose(long unixMs) {
     long dueMs = Epochs.closeMs(sealedEpoch + 1);

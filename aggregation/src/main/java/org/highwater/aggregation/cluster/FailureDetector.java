@@ -45,9 +45,15 @@ final class FailureDetector {
 
   private long absentUntilMs;
   private long servingMs = Long.MIN_VALUE / 2;
+  private long stallNoticedMs = Long.MIN_VALUE / 2;
   private long behindSinceMs = Long.MAX_VALUE;
   private long ranMs;
   private long judgedMs;
+
+  /** Whether moving a coordinator's switches is costly, and whether no close depends on it. */
+  private boolean areEpochsLarge;
+
+  private boolean isMidEpoch;
 
   /**
    * @param peers by name; the caller keeps them up to date
@@ -101,11 +107,23 @@ final class FailureDetector {
     self = next.stream().filter(member -> member.name().equals(name)).findAny().orElse(null);
   }
 
+  /**
+   * @param midEpoch whether switches that moved only a moment later would still be in the same
+   *     first answers
+   */
+  void setCostOfMoving(boolean epochsLarge, boolean midEpoch) {
+    areEpochsLarge = epochsLarge;
+    isMidEpoch = midEpoch;
+  }
+
   /** Call it at every tick. A node that stood still itself blames nobody for the silence. */
   void noteRunning(long now) {
     long gapMs = now - ranMs;
     if (gapMs > TimeBudget.HEARTBEAT_MS) {
       monitor.onStall(gapMs, now);
+      if (gapMs > budget.suspicionMs() && isWorking()) {
+        stallNoticedMs = ranMs + budget.suspicionMs();
+      }
       stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
       for (Peer peer : peers.values()) {
         peer.delay.excuse(now);
@@ -330,7 +348,8 @@ final class FailureDetector {
     // With only one late link, the fault may as well be at its other end.
     if (!afterOutage
         && next.blamed().contains(name)
-        && linksRecentlyLate(states) > 1
+        && linksRecentlyLate(name, states) > 1
+        && !mayBeAHiccup(name, now)
         && !monitor.areLinksPaced()) {
       askFor(LinkState.Absence.HOLD_DOWN, now);
     } else if (absence == LinkState.Absence.HOLD_DOWN && (afterOutage || next.contains(name))) {
@@ -338,18 +357,40 @@ final class FailureDetector {
     }
   }
 
-  private int linksRecentlyLate(List<LinkState> states) {
-    Set<String> ends = new HashSet<>(statements.own().getRecentlyLateList());
-    states.stream()
-        .filter(state -> state.getRecentlyLateList().contains(name))
-        .forEach(state -> ends.add(state.getName()));
+  private static int linksRecentlyLate(String member, List<LinkState> states) {
+    Set<String> ends = new HashSet<>();
+    for (LinkState state : states) {
+      if (state.getName().equals(member)) {
+        ends.addAll(state.getRecentlyLateList());
+      } else if (state.getRecentlyLateList().contains(member)) {
+        ends.add(state.getName());
+      }
+    }
     return ends.size();
   }
 
-  /** Whether it was in the view so lately that the state of load lets it keep its work. */
+  /** Whether it was in the view so lately that it keeps its work. */
   boolean isSpared(String member, long now) {
     Peer peer = peers.get(member);
-    return now - (peer == null ? servingMs : peer.includedMs) < monitor.load().patienceMs();
+    return now - (peer == null ? servingMs : peer.includedMs) < monitor.load().patienceMs()
+        || mayBeAHiccup(member, now);
+  }
+
+  /**
+   * Moving the switches of large epochs makes the busiest late for several, and leaves another
+   * aggregator twice the load. A short pause or one lost packet is not worth that. So they stay
+   * until the coordinator would be silent, unless a close is near and more than one link is late.
+   * See journal/storms-and-failures.md.
+   */
+  private boolean mayBeAHiccup(String member, long now) {
+    Peer peer = peers.get(member);
+    // A pause of this node is noticed by its peers only after a suspicion's time.
+    long includedMs = peer == null ? Math.max(servingMs, stallNoticedMs) : peer.includedMs;
+    return areEpochsLarge
+        && now - includedMs < TimeBudget.SILENCE_MS - budget.suspicionMs()
+        && (peer == null || !excludedAddresses.contains(peer.member.switchAddress()))
+        && (isMidEpoch
+            || linksRecentlyLate(member, statements.within(TimeBudget.SILENCE_MS, now)) == 1);
   }
 
   /** See {@link PeerMesh#patienceWithLeaderMs}. */

@@ -105,6 +105,8 @@ public final class PeerMesh implements Connection.Listener {
 
   private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
+  private final TimeBudget budget;
+  private boolean areEpochsLarge;
   private long judgeAtMs = Long.MIN_VALUE;
   private boolean hasSites;
   private long statsNumber;
@@ -129,6 +131,7 @@ public final class PeerMesh implements Connection.Listener {
     this.clock = clock;
     this.store = store;
     this.listener = listener;
+    this.budget = budget;
     link = new InboundLink(budget);
     majority = new MajorityTracker(clock);
     monitor = new LoadMonitor(link);
@@ -259,6 +262,9 @@ public final class PeerMesh implements Connection.Listener {
         peers.values().stream().map(peer -> peer.delay).toList(), copies.areHeldBack(now), now);
     copies.limitArrivals(isBehindSwitches() ? 0 : link.copyBytesPerSecond(now), now);
     peers.values().forEach(peer -> peer.keepConnected(dialer, now));
+    boolean awaitsSeals =
+        closing && Math.floorMod(time.nowMs(), Epochs.LENGTH_MS) < budget.cutoffMs();
+    detector.setCostOfMoving(areEpochsLarge, isBetweenMerges(awaitsSeals));
     detector.judge(inTouch, starved, isBetweenMerges(closing), now);
     copies.setView(view());
     disks.count(catalog.members(), this::reaches, this::hasCurrentLog);
@@ -411,6 +417,11 @@ public final class PeerMesh implements Connection.Listener {
   /** Holds back the spare copies of earlier epochs, until the next call. */
   public void copyOnlyFrom(long epoch) {
     copies.firstEpoch = epoch;
+  }
+
+  /** Tells whether the last epochs had more reports than one aggregator can merge alone. */
+  public void setEpochsLarge(boolean large) {
+    areEpochsLarge = large;
   }
 
   /** Whether this node's own frames of the epoch are at their first standbys in the view. */

@@ -17,6 +17,12 @@ final class FirstMergeTiming {
    */
   private static final int BACKLOG_MS = 5_000;
 
+  /** Such merges vary by a factor of two, so the slowest of a few is allowed for. */
+  private static final int TIMED_MERGES = 3;
+
+  /** A minute. */
+  private static final int REMEMBERED_EPOCHS = 12;
+
   private final TimeBudget budget;
   private final PeerMesh mesh;
   private final ReportLocations locations;
@@ -32,6 +38,9 @@ final class FirstMergeTiming {
    * By the newest epoch that was then overdue, {@link PeerMesh#totalSteadyMs} when a wait began.
    */
   private final NavigableMap<Long, Long> backlogSinceMs = new TreeMap<>();
+
+  /** By large epoch, how long the last merges that began at the cutoff took. */
+  private final NavigableMap<Long, Integer> mergesMs = new TreeMap<>();
 
   FirstMergeTiming(
       TimeBudget budget, PeerMesh mesh, ReportLocations locations, ExpectedSwitches expected) {
@@ -57,7 +66,7 @@ final class FirstMergeTiming {
     if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
       return hasWaitedForBacklog(epoch, steadyMs) ? Trigger.OVERDUE : null;
     }
-    int cutoffMs = cutoffMs(epoch, catalog, awaited);
+    int cutoffMs = Math.min(cutoffMs(epoch, catalog, awaited), cutoffForSlowMergesMs(epoch));
 
     return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
   }
@@ -87,6 +96,31 @@ final class FirstMergeTiming {
     return lost > 0 && !isLarge(epoch) && expected.isAnySending(awaited)
         ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
         : budget.cutoffMs();
+  }
+
+  /**
+   * Takes the time from a large epoch's cutoff until its answers were committed. One that no cutoff
+   * could have made up for says only that something else failed.
+   */
+  void noteMergeAfterCutoff(long epoch, long tookMs) {
+    if (tookMs <= Epochs.DEADLINE_MS - budget.earliestCutoffMs()) {
+      mergesMs.put(epoch, (int) tookMs);
+    }
+    if (mergesMs.size() > TIMED_MERGES) {
+      mergesMs.pollFirstEntry();
+    }
+  }
+
+  /**
+   * A large epoch has no last resort, so only its cutoff can keep the deadline when the machines
+   * that are left merge more slowly than was budgeted.
+   */
+  private int cutoffForSlowMergesMs(long epoch) {
+    return mergesMs.tailMap(epoch - REMEMBERED_EPOCHS).values().stream()
+        .filter(_ -> isLarge(epoch))
+        .mapToInt(budget::cutoffBeforeMergeMs)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   /**

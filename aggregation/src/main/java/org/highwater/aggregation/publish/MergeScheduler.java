@@ -145,6 +145,7 @@ public final class MergeScheduler {
     long checkedPlan = -1;
 
     boolean isRevision;
+    boolean beganAtCutoff;
 
     /** By query, the revision that it makes of each window. */
     final Map<Long, Integer> windows = new HashMap<>();
@@ -276,6 +277,7 @@ public final class MergeScheduler {
         .forEach(state -> provisional(state).ifPresent(attempt -> end(state, attempt)));
     lastLargeEpoch = timing.isLarge(lastClosed) ? lastClosed : lastLargeEpoch;
     movedReports.passOn(lastClosed, catalog);
+    mesh.setEpochsLarge(lastLargeEpoch >= lastClosed - 1);
     // A node that has ceased to be the first still sees its own merges through.
     epochs
         .subMap(lastClosed, true, lastClosed + 1, true)
@@ -688,6 +690,7 @@ public final class MergeScheduler {
   private void release(long epoch, Attempt attempt, Trigger trigger, long now) {
     attempt.stage = Stage.RUNNING;
     attempt.startedMs = now;
+    attempt.beganAtCutoff = trigger == Trigger.CUTOFF;
     count(trigger);
     Release.Builder release = Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
@@ -779,6 +782,7 @@ public final class MergeScheduler {
     attempt.queries = queries;
     attempt.stage = trigger == Trigger.PROVISIONAL ? Stage.PROVISIONAL : Stage.RUNNING;
     attempt.isRevision = trigger == Trigger.REVISION || isExtension;
+    attempt.beganAtCutoff = trigger == Trigger.CUTOFF;
     count(trigger);
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
@@ -896,6 +900,9 @@ public final class MergeScheduler {
       count(Trigger.COMPLETE);
     } else {
       durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
+    }
+    if (attempt.beganAtCutoff && epoch == lastLargeEpoch) {
+      timing.noteMergeAfterCutoff(epoch, now - attempt.startedMs);
     }
 
     // A merge of first answers may have left switches out for lack of time, and been overtaken.

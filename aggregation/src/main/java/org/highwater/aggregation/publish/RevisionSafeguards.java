@@ -94,9 +94,7 @@ public final class RevisionSafeguards {
         || (sinceCloseMs(epoch) >= 0 && !watermark.isClosing(nowMs))) {
       return Long.MIN_VALUE;
     }
-    return sinceCloseMs(epoch) < budget.cutoffMs() && isMerging.test(epoch)
-        ? Long.MAX_VALUE
-        : epoch;
+    return isMerging.test(epoch) ? Long.MAX_VALUE : epoch;
   }
 
   private boolean isDueForCopies(EpochReports held, Catalog catalog) {
@@ -155,9 +153,19 @@ public final class RevisionSafeguards {
         && sinceCloseMs(epoch) < budget.copyAllMs()
         && !mesh.areLinksPaced()
         && !mesh.isOverloaded()
+        && !isTooLargeForTheSurvivors(epoch, catalog)
         && isAffordable(held)
         && mayWait(epoch, catalog)
         && !mesh.hasCopied(held);
+  }
+
+  /**
+   * With an aggregator away, some other never has a large epoch copied before the wait ends. So
+   * waiting would protect nothing (journal/storms-and-failures.md).
+   */
+  private boolean isTooLargeForTheSurvivors(long epoch, Catalog catalog) {
+    List<String> view = mesh.view().members();
+    return view.size() < catalog.aggregators().size() && locations.isLarge(epoch, view);
   }
 
   /** A switch that is out of service is not likely to bring a revision. */

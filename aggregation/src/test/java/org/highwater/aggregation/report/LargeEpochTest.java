@@ -2,6 +2,7 @@ package org.highwater.aggregation.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -12,11 +13,15 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerMessage;
 import org.highwater.wire.message.Scans;
@@ -27,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node has more than it can merge alone. */
 class LargeEpochTest {
+  private static final DeviceSet FLEET = DeviceSet.parse("0-23");
+
   /** All workers stand still until 2.9 s after the close. */
   @Test
   void itsFirstAnswersWaitForTheMergeAndAreWhole() {
@@ -65,9 +72,134 @@ class LargeEpochTest {
     assertThat(mergesAfterAPause("c", 1_700)).isGreaterThan(1);
   }
 
+  @Test
+  void aShortPauseInMidEpochMovesNoSwitch() {
+    ReportNodeFixture cluster = answeredCluster(2_000);
+    cluster.paused = "c";
+    cluster.run(550);
+    cluster.paused = "";
+    cluster.run(2_000);
+
+    assertThat(wereSwitchesToldToMove(cluster)).isFalse();
+  }
+
+  @Test
+  void oneLateLinkMovesNoSwitchEvenJustBeforeAClose() {
+    ReportNodeFixture cluster = answeredCluster(4_100);
+    cluster.cutBetween = Set.of("b", "c");
+    cluster.run(500);
+    cluster.cutBetween = Set.of();
+    cluster.run(1_000);
+
+    assertThat(wereSwitchesToldToMove(cluster)).isFalse();
+  }
+
+  @Test
+  void switchesMoveOnceACoordinatorOrALinkIsSilent() {
+    ReportNodeFixture paused = answeredCluster(2_000);
+    paused.paused = "c";
+    paused.run(950);
+    ReportNodeFixture cut = answeredCluster(2_000);
+    cut.cutBetween = Set.of("b", "c");
+    cut.run(950);
+
+    assertThat(List.of(paused, cut)).allMatch(LargeEpochTest::wereSwitchesToldToMove);
+  }
+
+  @Test
+  void aPauseJustBeforeACloseMovesSwitchesAtOnce() {
+    ReportNodeFixture cluster = answeredCluster(4_100);
+    cluster.paused = "c";
+    cluster.run(550);
+
+    assertThat(wereSwitchesToldToMove(cluster)).isTrue();
+  }
+
+  /** The node "c" is away with a switch, so a revision is expected. No copy ever arrives. */
+  @Test
+  void withAnAggregatorAwayItsFirstAnswersDoNotWaitForCopies() {
+    ReportNodeFixture cluster = new ReportNodeFixture(List.of("a", "b", "c"));
+    cluster.catalog = new Catalog(FuzzTargets.PLAN, FLEET, cluster.catalog.members(), Set.of());
+    MergeMessage.Builder padding = MergeMessage.newBuilder().setPadding(ByteString.EMPTY);
+    byte[] nothing = Messages.control(PeerMessage.newBuilder().setMerge(padding).build());
+    cluster.betweenNodes = message -> Messages.isFrame(message) ? nothing : message;
+    cluster.paused = "c";
+    cluster.run(100);
+    cluster.hostile.receive(FuzzTargets.HONEST_FRAME);
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+    for (int id = 2; id < FLEET.size() - 1; id++) {
+      sendAMegabyte(cluster, "a", id);
+    }
+
+    cluster.run(800 + TimeBudget.DEFAULT.copyAllMs() / 2);
+
+    assertThat(cluster.answers).hasSameSizeAs(FuzzTargets.PLAN.queries());
+  }
+
+  /** Its first merge begins at the usual cutoff, and takes 1.5 s. */
+  @Test
+  void afterASlowMergeTheNextCutoffKeepsTheDeadline() {
+    ReportNodeFixture cluster = new ReportNodeFixture(List.of("a", "b", "c"));
+    List<PlannedQuery> lasting =
+        FuzzTargets.PLAN.queries().stream()
+            .map(query -> query.withEpochs(FuzzTargets.EPOCH, FuzzTargets.EPOCH + 1))
+            .toList();
+    Plan plan = FuzzTargets.PLAN.withQueries(lasting);
+    cluster.catalog = new Catalog(plan, FLEET, cluster.catalog.members(), Set.of());
+
+    assertThat(waitWithAStragglerMs(cluster, FuzzTargets.EPOCH)).isGreaterThan(Epochs.DEADLINE_MS);
+    assertThat(waitWithAStragglerMs(cluster, FuzzTargets.EPOCH + 1))
+        .isBetween(2_500L, (long) Epochs.DEADLINE_MS);
+  }
+
+  /** The honest switch keeps speaking and never seals, and each merge takes 1.5 s. */
+  private static long waitWithAStragglerMs(ReportNodeFixture cluster, long epoch) {
+    AtomicInteger sinceReleaseMs = new AtomicInteger(-1);
+    cluster.betweenNodes =
+        message -> {
+          MergeMessage step = stepIn(message);
+          if (step.hasRelease() || (step.hasRequest() && !step.getRequest().hasAwaited())) {
+            sinceReleaseMs.compareAndSet(-1, 0);
+          }
+          return message;
+        };
+    cluster.run(Math.max(100, (int) -cluster.sinceCloseMs(epoch) - 800));
+    for (int id = 2; id < FLEET.size(); id++) {
+      sendAMegabyte(cluster, id == 2 ? "b" : id == 3 ? "c" : "a", id, epoch);
+    }
+    cluster.holdsCommits = true;
+    while (sinceReleaseMs.get() < 1_500 && cluster.sinceCloseMs(epoch) < Epochs.LENGTH_MS) {
+      cluster.honest.receive(cluster.status(true, 1));
+      cluster.run(50);
+      sinceReleaseMs.updateAndGet(ms -> ms < 0 ? ms : ms + 50);
+    }
+    cluster.commitHeld();
+    cluster.finalizedBelowEpoch = epoch + 1;
+    assertThat(cluster.answers).anyMatch(answer -> answer.epoch() == epoch);
+    return cluster.sinceCloseMs(epoch);
+  }
+
+  /** So long after the close of a large epoch that has its answers. */
+  private static ReportNodeFixture answeredCluster(int sinceCloseMs) {
+    ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());
+    cluster.run(900);
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+    cluster.run(sinceCloseMs - 100);
+    assertThat(cluster.answers).isNotEmpty();
+    cluster.honest.receive(cluster.status(true, 1));
+    cluster.toHonest.clear();
+    return cluster;
+  }
+
+  private static boolean wereSwitchesToldToMove(ReportNodeFixture cluster) {
+    return cluster.toHonest.stream()
+        .map(message -> Messages.parseControl(message, Downstream.parser()))
+        .anyMatch(news -> news.getExcludedCount() > 0);
+  }
+
   /** The merge never ends here, since the log commits nothing. */
   @Test
-  void spareCopiesWaitForItsMergeUntilTheCutoff() {
+  void spareCopiesWaitForItsMergeUntilTheDeadline() {
     ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());
     cluster.dropsProposals = true;
     cluster.run(900);
@@ -82,7 +214,7 @@ class LargeEpochTest {
         };
 
     sendAMegabyte(cluster, "a", 4, FuzzTargets.EPOCH + 1);
-    cluster.run(1_000);
+    cluster.run(2_300);
     assertThat(copies).hasValue(0);
     cluster.run(700);
     assertThat(copies).hasPositiveValue();

@@ -64,8 +64,16 @@ final class ReportNodeFixture implements AnswerLog {
   /** The node of this name is not ticked, so it sends no heartbeat. */
   String paused = "";
 
+  /** No message passes between the two nodes of these names. */
+  Set<String> cutBetween = Set.of();
+
   /** While it is true, the log commits no answer. */
   boolean dropsProposals;
+
+  /** While it is true, the log commits answers only at {@link #commitHeld}. */
+  boolean holdsCommits;
+
+  private CompletableFuture<Void> heldCommit = new CompletableFuture<>();
 
   /** How many answers have been proposed, dropped or not. */
   int proposedAnswers;
@@ -240,6 +248,16 @@ final class ReportNodeFixture implements AnswerLog {
     }
   }
 
+  void commitHeld() {
+    heldCommit.complete(null);
+    heldCommit = new CompletableFuture<>();
+    runTasks();
+  }
+
+  long sinceCloseMs(long epoch) {
+    return nowMs - Epochs.closeMs(epoch);
+  }
+
   private void runTasks() {
     while (!workersStalled && !work.isEmpty()) {
       tasks.add(work.poll());
@@ -256,13 +274,21 @@ final class ReportNodeFixture implements AnswerLog {
             listener,
             Identity.Role.COORDINATOR,
             to,
-            message -> far.receive(betweenNodes.apply(message)));
-    far.otherEnd = near::receive;
+            unlessCut(from, to, message -> far.receive(betweenNodes.apply(message))));
+    far.otherEnd = unlessCut(from, to, near::receive);
     peerLinks.addAll(List.of(near, far));
     for (String end : List.of(from, to)) {
       linksOf.computeIfAbsent(end, unused -> new ArrayList<>()).addAll(List.of(near, far));
     }
     return near;
+  }
+
+  private Consumer<byte[]> unlessCut(String from, String to, Consumer<byte[]> receiver) {
+    return message -> {
+      if (!cutBetween.containsAll(List.of(from, to))) {
+        receiver.accept(message);
+      }
+    };
   }
 
   private static Member member(String name) {
@@ -304,7 +330,11 @@ final class ReportNodeFixture implements AnswerLog {
 
   @Override
   public long firstUnpublishedEpoch(long query) {
-    return FuzzTargets.EPOCH + (latest(query, FuzzTargets.EPOCH) == null ? 0 : 1);
+    long epoch = FuzzTargets.EPOCH;
+    while (latest(query, epoch) != null) {
+      epoch++;
+    }
+    return epoch;
   }
 
   @Override
@@ -320,6 +350,9 @@ final class ReportNodeFixture implements AnswerLog {
     proposedAnswers += proposed.size();
     if (dropsProposals) {
       return new CompletableFuture<>();
+    }
+    if (holdsCommits) {
+      return heldCommit.thenRun(() -> answers.addAll(proposed));
     }
     answers.addAll(proposed);
     return CompletableFuture.completedFuture(null);

@@ -192,6 +192,15 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
     return Math.min(deliveryMs(), Epochs.DEADLINE_MS - afterCutoffMs);
   }
 
+  /**
+   * From the close: the cutoff for a merge that is known to take so long with its commit. It leaves
+   * the time of a pause, but a full window of a punctual switch's pacer has always arrived.
+   */
+  public int cutoffBeforeMergeMs(int mergeMs) {
+    int fullWindowMs = SEAL_MS + UPLINK_WINDOW_MS + roundTripMs() / 2;
+    return Math.max(fullWindowMs, Epochs.DEADLINE_MS - PAUSE_TOLERANCE_MS - mergeMs);
+  }
+
   /** From the close: a switch with little to send has reported by then. */
   public int earliestCutoffMs() {
     return quietDeliveryMs() + PAUSE_TOLERANCE_MS;

@@ -59,7 +59,8 @@ final class ReferenceAnswers {
     }
     List<Wrong> wrong = new ArrayList<>();
     List<Suspect> suspects = new ArrayList<>();
-    for (var group : claims.stream().collect(groupingBy(c -> c.answer().contributors())).entrySet()) {
+    for (var group :
+        claims.stream().collect(groupingBy(c -> c.answer().contributors())).entrySet()) {
       merge.forgetAnswers();
       Map<Long, Answer> references = byQuery(merge.merge(group.getKey()));
       for (Claim claim : group.getValue()) {
