@@ -364,10 +364,28 @@ class MiscountingExportersTest extends ScriptedRouter {
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
   }
 
-  /** One stream has two cards. Each exports its flows at once, by its own uptime. */
   @ParameterizedTest
-  @CsvSource({"0, 5000", "-7200000, -7195000"})
-  void cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing(int first, int second) {
+  @CsvSource({
+    "0, 5000, records_early",
+    "-7200000, -7195000, frames_without_time",
+    "-7200000, -7200000, frames_without_time"
+  })
+  void cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing(int first, int second, String why) {
+    runTwoCards(first, second);
+
+    assertThat(LongStream.range(1, 13)).noneMatch(collector::isComplete);
+    assertMissing(12, why);
+  }
+
+  @Test
+  void twoCardsOnTheHeadersClockBothCount() {
+    runTwoCards(0, 0);
+
+    assertThat(counted(12, VICTIM)).isEqualTo(100);
+  }
+
+  /** One stream has two cards. Each exports its flows at once, by its own uptime. */
+  private void runTwoCards(int first, int second) {
     netflow = true;
     delayMs = 17_000;
     run(
@@ -378,8 +396,6 @@ class MiscountingExportersTest extends ScriptedRouter {
             export(1, FLOWS, packets(VICTIM, 1).with(22, stamp - 7).with(21, stamp));
           }
         });
-
-    assertThat(LongStream.range(1, 13)).noneMatch(collector::isComplete);
   }
 
   @Test
