@@ -8,10 +8,10 @@ They ran up to seven at a time on four cores of a machine whose load average was
 
 | scripts | losses and wrong answers | others |
 | --- | ---: | ---: |
-| passed as written | 64 | 7 |
+| passed as written | 64 | 8 |
 | passed after a change, below | 4 | 2 |
 | cannot run any more, below | 4 | 0 |
-| not run | 0 | 53 |
+| not run | 0 | 52 |
 
 | script | change, and why |
 | --- | --- |
