@@ -199,9 +199,10 @@ public final class SampledInputs {
 
   private Envelope withMostForCounting(
       Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
+    double traffic = shareTraffic(query, matching);
     int at = 0;
     while (at < PARTS.length - 1
-        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]), epochs, SHARE_TRAFFIC)
+        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]), epochs, traffic)
             > PLANNED_PART * query.epsilon()) {
       at++;
     }
@@ -268,13 +269,15 @@ public final class SampledInputs {
     return best(query, matching, envelope, query.windowEpochs());
   }
 
-  /** A window serves filters that match only a few of the statistics' rows, which say little. */
   private double best(Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
-    double shareTraffic =
-        query.hasWindow() && query.threshold() instanceof Threshold.ShareOfMatched
-            ? Math.min(SHARE_TRAFFIC, Math.exp(-TRAFFIC_ERRORS * matching.error()))
-            : SHARE_TRAFFIC;
-    return predicted(query, matching, finest(envelope), epochs, shareTraffic);
+    return predicted(query, matching, finest(envelope), epochs, shareTraffic(query, matching));
+  }
+
+  /** A window serves filters that match only a few of the statistics' rows, which say little. */
+  private static double shareTraffic(Query query, FilteredTraffic matching) {
+    return query.hasWindow() && query.threshold() instanceof Threshold.ShareOfMatched
+        ? Math.min(SHARE_TRAFFIC, Math.exp(-TRAFFIC_ERRORS * matching.error()))
+        : SHARE_TRAFFIC;
   }
 
   private static Envelope finest(Envelope envelope) {
