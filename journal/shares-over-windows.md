@@ -1,6 +1,6 @@
 # Shares of samples over a window
 
-**Outcome.** On `sampled`, 309 of the mix's 420 sums are admitted together over 5 minutes, and 305 are `ok` once their windows are full. The other four break the fifth promise. Before, 115 were, each assessed alone.
+**Outcome.** On `sampled`, 309 of the mix's 420 sums are admitted together over 5 minutes, and 307 are `ok` once their windows are full. The other two break the fifth promise. Before, 115 were, each assessed alone.
 
 ## The problem
 
@@ -49,7 +49,16 @@ That estimate errs high on purpose: of 480 customers' shares on two seeds, 182 h
 
 No margin removes them all, since a filter with a few rows in the statistics can be overestimated tenfold ([Q-9](bugs/Q-9-fallen-traffic-is-degraded.md)). With the margin, the new seed 6177 admits 309, and refuses the others for accuracy.
 Of those, every one that was promised its first epoch is `ok` throughout, and 305 with their full windows. Four are `degraded` for too few samples, at 1.01 to 1.15 times their epsilon, which is more than the table foretold.
-The part of epsilon for counting is still chosen at three quarters of the estimate, and lowering that is untried.
+Their customers had 24% to 46% of the estimated traffic. Counting's part of epsilon was still chosen at three quarters of the estimate, which left their samples too little. It is now chosen at the traffic that admits the query:
+
+| counting's part is chosen for | admitted on seed 6177 | `degraded` with full windows |
+| --- | ---: | ---: |
+| three quarters of the estimate | 309 | 4 |
+| **two standard errors below it** | **309** | **2** |
+| three | 303 | not run |
+| six | 253 | not run |
+
+A smaller part lowers the panes' floors, so the others are refused for memory. Of the two that remain, one has too few samples for any part. Refusing it would take five standard errors, and by calculation about 40 shares that are `ok`.
 
 Exact counts of 1,000 routers for 5 minutes would take about an hour of three cores, and were not made. With `seed=6178,switches=50`, all 86 full windows and their 590 keys were right, and one was `degraded`.
 `SampledWindowsTest` holds 20 routers' full windows to exact counts.

@@ -26,7 +26,7 @@ A repeat that a full duplicate filter lets through still counts again, as it doe
 
 ## Test
 
-`InsideEnvelopeTest.aCountThatIsThinnedInMidEpochStatesItsTrueTraffic` floods one switch of one and of four with two million pairs, late in an epoch. The figure must be within 5%.
+`InsideEnvelopeTest.aCountThatIsThinnedInMidEpochStatesItsTrueTraffic` floods one switch of one and of four with two million pairs, late in an epoch. The figure must be within 5%, and the old formula gives 7.5 and 8.6 times the truth.
 
 ## Cost
 

@@ -57,4 +57,4 @@ The limit of too few samples is now a passing test of two histories, `aShareOfTo
 
 ## Traffic that admission overestimated
 
-A share of a small customer's samples is `degraded` in the same way if its traffic was never as high as admission estimated. Over 5 minutes that was four of the mix's 309 ([the measurements](../shares-over-windows.md#checked)).
+A share of a small customer's samples is `degraded` in the same way if its traffic was never as high as admission estimated. Over 5 minutes that was four of the mix's 309, and is now two ([the measurements](../shares-over-windows.md#checked)).

@@ -20,7 +20,7 @@ The home keeps an outdated seal back while the other collector may deliver, and 
 
 ## Test
 
-`StandbyCollectorsTest.aStandbyServesNewQueriesInTheEpochInWhichTheFirstCollectorReturns` failed before, and passes unchanged. `oneHealthyCollectorKeepsItsRouterInEveryFirstAnswer` cuts and kills collectors at random moments while queries, thresholds, lists and secrets change.
+`StandbyCollectorsTest.aStandbyServesNewQueriesInTheEpochInWhichTheFirstCollectorReturns` failed before, and passes unchanged. `oneHealthyCollectorKeepsItsRouterInEveryFirstAnswer` cuts and kills collectors at random moments while queries, thresholds, lists and secrets change. It passes on six seeds of each of four scenarios. With no outdated seal kept back, it fails on the first seed of both scenarios that were tried.
 
 ## Cost
 
