@@ -58,7 +58,7 @@ Their customers had 24% to 46% of the estimated traffic. Counting's part of epsi
 | three | 303 | not run |
 | six | 253 | not run |
 
-A smaller part lowers the panes' floors, so the others are refused for memory. Of the two that remain, one has too few samples for any part. Refusing it would take five standard errors, and by calculation about 40 shares that are `ok`.
+A smaller part lowers the panes' floors, so the others are refused for memory. Of the two that remain, one has too few samples for any part. Refusing it would take four standard errors, and by calculation about 30 shares that are `ok`.
 
 Exact counts of 1,000 routers for 5 minutes would take about an hour of three cores, and were not made. With `seed=6178,switches=50`, all 86 full windows and their 590 keys were right, and one was `degraded`.
 `SampledWindowsTest` holds 20 routers' full windows to exact counts.
