@@ -84,7 +84,7 @@ No time went to disks. **The limit is about 620 ms at 20,000:** the rough fleet'
 
 **At 20,000 the tail is the whole wait.** Nine seals in ten are in by 155 ms, but about ten come after 600, and in most epochs one to three at about 1,120, probably from switches that have left a silent home. The standing merge is then asked for again, which costs 300 ms more.
 Epochs with a single merge were committed at 1,066 to 1,304 ms. The likely cause is loss in the close's burst: one machine of 2,000 players dropped 23,642 of 10 million packets at its tunnel, and had 17,557 TCP timeouts. No single late seal was traced to a drop.
-The next step is a standing merge that takes in a switch which has moved.
+A standing merge now [takes in a switch which has moved](moved-switches.md). The runs of that showed this guess to be wrong: those seals are the busiest switches', which had not moved.
 
 From 20,000 to 100,000 switches, sketches and counts grew 3.1 times for 1.6 times the sites, which misses the target. CPU for each switch and epoch went from 6.2 to 5.4 ms, which meets its target, though the larger fleet reports less for each switch.
 
