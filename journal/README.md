@@ -45,6 +45,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 
 ## Admission
 
+- [The first epoch of a cold cluster](the-first-epoch.md)
 - [Shares of samples over a window](shares-over-windows.md)
 - [Pricing the epoch's start as it really is](pricing-the-start.md)
 - [Submissions that do not wait, and coordinators that stand by](submissions-do-not-wait.md)
@@ -64,6 +65,8 @@ The sections below list every entry. Entries describe the code as it was at the 
 ## Merging and publishing
 
 - [Where the time goes](where-the-time-goes.md)
+- [Why answers stayed late after failures in a storm](storms-and-failures.md)
+- [A switch that moves in the close](moved-switches.md)
 - [The wait in three rough sites](the-wait-in-three-rough-sites.md)
 - [Many sites](many-sites.md)
 - [A busy coordinator is no narrow link](false-pacing.md)
@@ -113,6 +116,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 
 ## Real input, and attackers
 
+- [The path of an exported record](intake-path.md)
 - [A standby collector](standby-collectors.md)
 - [What each input costs](input-speed.md)
 - [Revisions wait up to 90 s for flow exports](late-exports.md)
