@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.highwater</groupId>
   <artifactId>highwater</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Highwater</name>
   <description>Live, network-wide threshold queries over backbone traffic.</description>
@@ -391,6 +391,36 @@
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- Scripts find jars, archives and packages by pattern, so none of another version may stay. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>remove-other-versions</id>
+            <phase>initialize</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${project.build.directory}</directory>
+                  <includes>
+                    <include>lib/highwater-*.jar</include>
+                    <include>highwater-*.tar</include>
+                    <include>highwater_*.deb</include>
+                  </includes>
+                  <excludes>
+                    <exclude>**/*-${project.version}.*</exclude>
+                    <exclude>*_${project.version}+*</exclude>
+                  </excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <!-- Without a JDK 25 this says what to install, which the toolchain's own error does not. -->
       <plugin>
         <groupId>org.codehaus.mojo</groupId>

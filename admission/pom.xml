@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.highwater</groupId>
     <artifactId>highwater</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>highwater-admission</artifactId>
   <description>Decides whether a query fits the budgets: traffic, cost, decision.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.highwater</groupId>
     <artifactId>highwater</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>highwater-lab</artifactId>
   <description>Generator, exact oracle, launcher, faults, history checker, simulators and benchmarks.</description>

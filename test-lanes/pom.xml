@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.highwater</groupId>
     <artifactId>highwater</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>highwater-test-lanes</artifactId>
   <description>Runs every test once, side by side, each on cores and ports of its own.</description>

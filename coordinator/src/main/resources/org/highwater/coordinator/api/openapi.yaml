@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Highwater
-  version: 0.1.0
+  version: 0.2.0
   description: >-
     Standing threshold queries over a whole network's traffic, answered every 5-second epoch.
     Every coordinator serves all of this. After a 503, ask another. x-role is the least role that

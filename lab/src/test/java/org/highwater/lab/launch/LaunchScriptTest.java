@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,20 @@ class LaunchScriptTest {
 
     assertThat(options).contains("-XX:+UseG1GC");
     assertThat(options.contains("-XX:ThreadPriorityPolicy=1")).isEqualTo(slowed);
+  }
+
+  @Test
+  void theJarsOfTwoReleasesAreNotMixed(@TempDir Path lib) throws Exception {
+    Files.createFile(lib.resolve("highwater-core-0.1.0.jar"));
+    Files.createFile(lib.resolve("highwater-core-0.2.0.jar"));
+    ProcessBuilder launch = new ProcessBuilder("../deploy/bin/highwater", "--version");
+    launch.environment().put("HIGHWATER_LIB", lib.toString());
+
+    Process refused = launch.start();
+
+    assertThat(new String(refused.getErrorStream().readAllBytes(), UTF_8))
+        .contains(lib + " has the jars of two releases");
+    assertThat(refused.waitFor()).isEqualTo(2);
   }
 
   private static void script(Path file, String line) throws IOException {
