@@ -118,3 +118,8 @@ In calm, the coordinators wait for over half of the time, so less work would gai
 
 In a storm, the tail of the seals is nearly the whole wait: the last is made at 208 ms and read at 1,314. We took that for the time that a switch plans for its closing reports, but it was [mostly two overloaded machines](storms-and-failures.md#the-storms-tail).
 With two of five killed, every epoch waited for its cutoff at 1,750 ms, and three machines then needed 0.8 to 1.7 s for the merge. The cutoff leaves them 1.25 s.
+
+## The third run
+
+The question: what is the p99 over 300 epochs with real switches in three sites, now that [BBR is restarted](warm-links.md#are-the-stalls-bbrs) and guesses outlive their queries? And do a lost site and two deaths in a storm keep the deadline after [their fixes](storms-and-failures.md)?
+The cluster is the same, with a second machine for clients, so that the first can count answers exactly while the faults are run.
