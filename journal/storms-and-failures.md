@@ -88,9 +88,14 @@ The epochs of a site's loss and of its return miss the target of 1.5 s.
 
 ### Two runs reported wrong answers
 
-The first storm before the changes had 186, and the site's loss after them 540. **Our script kept only the counts, so what they were is not proven.**
-The checker had a fault that would explain them. It compared every revision with a merge from scratch, which a right [extension](../docs/accuracy.md#extending-an-answer) does not equal, and `ReferenceAnswersTest` shows one that it flagged.
+The first storm before the changes had 186, and the site's loss after them 540. Our script kept only the counts, so those very answers could not be looked at again.
+The checker had a fault. It compared every revision with a merge from scratch, which a right [extension](../docs/accuracy.md#extending-an-answer) does not equal, and `ReferenceAnswersTest` shows one that it flagged.
 A revision that differs from that merge must now equal the extension that one process makes of the streamed revision before it, and also agree with the merge within both bounds. A run prints how many did.
+
+The site's loss was then run four more times with the same seed, at `e3240f961` and `d6e00fa96`. **Two runs had 669 and 560 revisions that the old checker would have flagged, and every one was a right extension.** No answer was wrong or missing in any. The storm was not repeated.
+We did not find which reports were no longer held. Three of the five runs with these changes had extensions, and the one run before them had none, so not waiting for copies may contribute.
+
+That host withheld up to 575 CPU-seconds of a run. One run had under half of its switches in most epochs even before the cut, with waits of up to 4.1 s. In the other three the loss's epoch took 1.7 to 2.6 s, the next four 0.7 to 1.2, and the return 2.5.
 
 ## The storm's tail
 
