@@ -645,6 +645,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-6](Y-6-a-flood-filed-under-a-port.md). A customer's flood was filed under an unrelated incident of a port
 - [Y-7](Y-7-the-compose-example-was-refused.md). The routers' file that comes with Compose was refused
 - [Y-8](Y-8-a-preview-accepted-a-list-without-room.md). An upload's preview accepted a list for which there was no room
+- [Y-9](Y-9-apply-refused-files-that-fit.md). `apply` refused files that fit in their own order
+- [Y-10](Y-10-an-empty-file-pruned-every-query.md). An empty file pruned every query
 - [M-1801](M-1801-a-returning-node-merges-without-a-switch.md). A coordinator that has just returned merges without a healthy switch
 - [SC-1](SC-1-twenty-thousand-switches-are-late-at-a-sites-loss.md). 20,000 switches are late at a site's loss
 - [SC-2](SC-2-a-hundred-thousand-switches-miss-the-deadline.md). 100,000 switches miss the deadline

@@ -17,7 +17,7 @@ So the real run does first what can be taken back: lists, edits, new queries, ne
 Once a query, a rule or a destination has been replaced for good, a refusal ends only its own change, as before.
 
 One transaction in the log would be exact. It lost by reasoning: a list's delivery and a rule's handover take up to minutes, and cannot be one entry.
-The cost is that a change which fits only after another in the same files is now refused, and needs two runs.
+This fix refused a change that fits only after another in the same files, which [Y-9](Y-9-apply-refused-files-that-fit.md) corrects.
 
 ## Test
 

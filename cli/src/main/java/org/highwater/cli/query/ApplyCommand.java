@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,8 @@ import org.highwater.cli.apply.ListChanges;
 import org.highwater.cli.apply.Manifest;
 import org.highwater.cli.apply.Report;
 import org.highwater.cli.apply.RuleChanges;
+import org.highwater.cli.input.TextFiles;
+import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
@@ -23,6 +26,7 @@ import org.highwater.client.BatchResult;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
 import picocli.CommandLine.Command;
@@ -70,13 +74,15 @@ final class ApplyCommand extends RemoteCommand {
   /** A batch may have 2,000 queries and 4 MB. */
   private static final int BATCH_QUERIES = 500;
 
+  private static final int BATCH_CHARS = 1_000_000;
+
   /** Every run is first rehearsed, so that most refusals come before any change. */
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
     List<Path> queryFiles = files.stream().filter(file -> !Manifest.isOne(file)).toList();
     Manifest manifest =
         Manifest.read(files.stream().filter(Manifest::isOne).toList(), environment());
-    Map<String, QueryRequest> wanted = read(queryFiles, DeviceNames.of(client::deviceNames));
+    Wanted wanted = read(queryFiles, DeviceNames.of(client::deviceNames));
     Report report = new Report(output, true);
     new Pass(client, manifest, wanted, report).run(prune && !queryFiles.isEmpty());
     if (!dryRun && report.differs() && !report.isAbandoned()) {
@@ -88,15 +94,21 @@ final class ApplyCommand extends RemoteCommand {
     return dryRun && report.differs() ? ExitCodes.ATTENTION : exitCode;
   }
 
+  /**
+   * @param emptyFiles those with no query, unless they say so with {@code []}
+   */
+  private record Wanted(Map<String, QueryRequest> queries, List<Path> emptyFiles) {}
+
   private record Step(String name, Change change, Report.Row row) {}
 
   /**
    * One way through the files. Each thing is saved before what uses it, and removed after. What can
-   * be taken back comes first.
+   * be taken back comes first, but nothing comes before a change above it that may free its room.
    */
   private final class Pass {
     private final HighwaterClient client;
     private final Map<String, QueryRequest> wanted;
+    private final List<Path> emptyFiles;
     private final Report report;
     private final String owner;
     private final Map<String, List<JsonNode>> standing;
@@ -107,10 +119,11 @@ final class ApplyCommand extends RemoteCommand {
     Pass(
         HighwaterClient client,
         Manifest manifest,
-        Map<String, QueryRequest> wanted,
+        Wanted wanted,
         Report report) {
       this.client = client;
-      this.wanted = wanted;
+      this.wanted = wanted.queries();
+      emptyFiles = wanted.emptyFiles();
       this.report = report;
       JsonNode caller = client.call(Request.get("/v1/me"));
       owner = caller.path("owner").asText();
@@ -123,15 +136,21 @@ final class ApplyCommand extends RemoteCommand {
     void run(boolean prunesQueries) {
       Set<String> pruned = new TreeSet<>(prunesQueries ? standing.keySet() : Set.of());
       pruned.removeAll(wanted.keySet());
+      if (!pruned.isEmpty() && !emptyFiles.isEmpty()) {
+        throw QuerySources.malformed(
+            "%s has no query, so it may have been cut off, and --prune would cancel %s. If it is meant to be empty, write [] in it."
+                .formatted(emptyFiles.getFirst(), Figures.count(pruned.size(), "query", "queries")));
+      }
       rules.findQueries(wanted, pruned, name -> QueryNames.idOf(client, name));
 
       lists.save();
       List<Runnable> destinations = rules.planDestinations();
       List<Step> steps = wanted.keySet().stream().map(this::plan).toList();
-      steps.stream().filter(step -> step.change().staysInPlace()).forEach(this::change);
-      addAll(steps.stream().filter(step -> step.change().isAddition()).toList());
+      List<Step> reversible =
+          steps.stream().takeWhile(step -> step.change().stale().isEmpty()).toList();
+      changeAll(reversible);
       destinations.forEach(Runnable::run);
-      steps.stream().filter(step -> !step.change().stale().isEmpty()).forEach(this::change);
+      changeAll(steps.subList(reversible.size(), steps.size()));
       rules.save(prune);
       pruned.stream().map(this::plan).forEach(step -> step.row().prune(() -> carryOut(step)));
       if (prune) {
@@ -148,6 +167,11 @@ final class ApplyCommand extends RemoteCommand {
     private Step plan(String name) {
       Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
       return new Step(name, change, report.add("query", name, change.action(), change.keptId()));
+    }
+
+    private void changeAll(List<Step> steps) {
+      steps.stream().filter(step -> !step.change().isAddition()).forEach(this::change);
+      addAll(steps.stream().filter(step -> step.change().isAddition()).toList());
     }
 
     private void change(Step step) {
@@ -168,8 +192,14 @@ final class ApplyCommand extends RemoteCommand {
         } else {
           row.isFinal();
         }
-      } else if (!lists.rehearse(change.wanted(), () -> forecast.rehearse(change))) {
+      } else if (!lists.rehearse(change.wanted(), () -> rehearse(step))) {
         row.detail("it can be priced only once its list is saved");
+      }
+    }
+
+    private void rehearse(Step step) {
+      if (!forecast.rehearse(step.change())) {
+        step.row().detail("it fits only if the changes before it free enough room");
       }
     }
 
@@ -179,8 +209,9 @@ final class ApplyCommand extends RemoteCommand {
         steps.forEach(this::change);
         return;
       }
-      for (int from = 0; from < steps.size() && !report.isAbandoned(); from += BATCH_QUERIES) {
-        List<Step> batch = steps.subList(from, Math.min(steps.size(), from + BATCH_QUERIES));
+      for (int from = 0; from < steps.size() && !report.isAbandoned(); ) {
+        List<Step> batch = firstBatchOf(steps.subList(from, steps.size()));
+        from += batch.size();
         List<BatchResult> results =
             client.submitRequests(
                 batch.stream().map(step -> requireNonNull(step.change().wanted())).toList(), null);
@@ -188,6 +219,17 @@ final class ApplyCommand extends RemoteCommand {
           noteAdded(batch.get(at), results.get(at));
         }
       }
+    }
+
+    private static List<Step> firstBatchOf(List<Step> steps) {
+      int count = 0;
+      for (int chars = 0; count < Math.min(steps.size(), BATCH_QUERIES); count++) {
+        chars += QueryJson.write(requireNonNull(steps.get(count).change().wanted())).toString().length();
+        if (chars > BATCH_CHARS) {
+          break;
+        }
+      }
+      return steps.subList(0, Math.max(1, count));
     }
 
     private void noteAdded(Step step, BatchResult result) {
@@ -203,11 +245,17 @@ final class ApplyCommand extends RemoteCommand {
   }
 
   /** All files are read and checked before anything changes. */
-  private static Map<String, QueryRequest> read(List<Path> files, DeviceNames names)
+  private static Wanted read(List<Path> files, DeviceNames names)
       throws IOException {
     Map<String, QueryRequest> wanted = new LinkedHashMap<>();
+    List<Path> emptyFiles = new ArrayList<>();
     for (Path file : files) {
-      for (QueryRequest query : QuerySources.read(file, names)) {
+      String source = TextFiles.read(file);
+      List<QueryRequest> queries = QuerySources.parse(source, file + ": ", names);
+      if (queries.isEmpty() && !QuerySources.isJson(source)) {
+        emptyFiles.add(file);
+      }
+      for (QueryRequest query : queries) {
         if (query.name().isEmpty()) {
           throw QuerySources.malformed(
               file + ": this query needs a name: " + QueryText.print(query));
@@ -217,7 +265,7 @@ final class ApplyCommand extends RemoteCommand {
         }
       }
     }
-    return wanted;
+    return new Wanted(wanted, emptyFiles);
   }
 
   /** Only the caller's own, even for an administrator, and with what an interrupted run saved. */

@@ -1,6 +1,9 @@
 package org.highwater.cli.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.util.HashSet;
+import java.util.Set;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.client.HighwaterClient;
@@ -15,6 +18,10 @@ final class DryRun {
   private final HighwaterClient client;
   private final int maxQueries;
   private final double maxShare;
+
+  /** The budgets in which the changes so far free room, which admission cannot see yet. */
+  private final Set<String> eased = new HashSet<>();
+
   private int queries;
   private double share;
 
@@ -30,9 +37,12 @@ final class DryRun {
   }
 
   /**
-   * @throws CommandException if the next change would be refused
+   * Returns false if the next change fits only if those before it free enough room.
+   *
+   * @throws CommandException if it would be refused
    */
-  void rehearse(Change change) {
+  boolean rehearse(Change change) {
+    boolean fits = true;
     QueryRequest wanted = change.wanted();
     JsonNode kept = change.kept();
     if (wanted != null && (kept == null || change.isEdit())) {
@@ -45,16 +55,35 @@ final class DryRun {
       boolean isOverQuota =
           (kept == null && queries >= maxQueries)
               || (addedShare > 0 && share + addedShare > maxShare);
-      if (isOverQuota || !(verdict.equals("fits") || verdict.equals("over_quota"))) {
+      fits = verdict.equals("fits") || verdict.equals("over_quota");
+      if (isOverQuota || !(fits || eased.contains(explained.path("budget").asText()))) {
         throw new CommandException(
             ExitCodes.REFUSED,
             explained.path("detail").asText("the changes before it use up the quota"));
       }
       queries += kept == null ? 1 : 0;
       share += addedShare;
+      if (kept != null) {
+        noteEased(kept, explained);
+      }
+      change.stale().forEach(old -> noteEased(old, explained));
+    } else {
+      change.stale().forEach(old -> noteEased(old, MissingNode.getInstance()));
     }
     queries -= change.stale().size();
     share -= change.stale().stream().mapToDouble(DryRun::shareOf).sum();
+    return fits;
+  }
+
+  private void noteEased(JsonNode before, JsonNode after) {
+    before
+        .path("cost")
+        .forEachEntry(
+            (budget, cost) -> {
+              if (cost.asDouble() > after.path("cost").path(budget).asDouble()) {
+                eased.add(budget);
+              }
+            });
   }
 
   private static double shareOf(JsonNode query) {

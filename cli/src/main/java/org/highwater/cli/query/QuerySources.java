@@ -32,7 +32,7 @@ final class QuerySources {
   static List<QueryRequest> parse(String source, String origin, DeviceNames names) {
     List<QueryRequest> queries = new ArrayList<>();
     try {
-      if (!source.matches("(?s)\\s*[\\[{].*")) {
+      if (!isJson(source)) {
         return QueryText.parseRequests(source, names);
       }
       JsonNode json = QueryJson.readTree(source.getBytes(UTF_8));
@@ -56,6 +56,10 @@ final class QuerySources {
       String which = queries.isEmpty() ? "" : "query " + (queries.size() + 1) + ": ";
       throw malformed(origin + which + e.getMessage());
     }
+  }
+
+  static boolean isJson(String source) {
+    return source.matches("(?s)\\s*[\\[{].*");
   }
 
   static CommandException malformed(String message) {

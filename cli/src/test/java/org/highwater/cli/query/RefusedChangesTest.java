@@ -13,11 +13,14 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.client.HighwaterClient;
@@ -38,6 +41,8 @@ class RefusedChangesTest {
       "{'id': 'q-1', 'first_epoch': 1, 'name': 'floods', 'public_name': 'floods', 'owner': 'desk',"
           + " 'query': {'name': 'floods', 'key': ['dst_ip'], 'measure': 'bytes',"
           + " 'threshold': {'absolute': 100}, 'epsilon': 0.1}}";
+
+  private static final String SHORT_OF = "{'verdict': 'does_not_fit', 'budget': '%s'}";
 
   private static final String ADDED = "{'status': 201, 'body': {'id': 'q-2', 'first_epoch': 10}}";
 
@@ -161,6 +166,74 @@ class RefusedChangesTest {
     assertThat(applyWithList("add", named("a"), "rules: [{query: a, to: bgp}]")).isNotZero();
     assertThat(changes).endsWith("DELETE /v1/queries/q-2", "DELETE /v1/lists/peers");
     assertThat(printed.toString()).contains("the changes were taken back.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"counters, true", "uplink, false"})
+  void aQueryMayHaveTheRoomThatAnEditFrees(String budget, boolean isFreed) throws IOException {
+    String costly = FLOODS.replace("'owner'", "'cost': {'counters': 9, 'uplink': 9}, 'owner'");
+    replies.put("GET /v1/queries", "{'queries': [" + costly + "]}");
+    replies.put(
+        "POST /v1/queries/q-1/explain",
+        "{'verdict': 'fits', 'cost': {'counters': 1, 'uplink': 9}}");
+    replies.put("PATCH /v1/queries/q-1", "{'id': 'q-1', 'version': 2, 'from_epoch': 10}");
+    replies.put("POST /v1/queries/explain", SHORT_OF.formatted(budget));
+    assertThat(apply(named("floods").replace("100", "200") + named("a"), false))
+        .isEqualTo(isFreed ? 0 : ExitCodes.REFUSED);
+    assertThat(changes)
+        .isEqualTo(
+            isFreed ? List.of("PATCH /v1/queries/q-1", "POST /v1/queries/batch") : List.of());
+  }
+
+  @Test
+  void anAdditionLeavesAReplacementAboveItTheRoomForBoth() throws IOException {
+    replies.put("GET /v1/me", "{'owner': 'desk', 'max_queries': 2, 'usage': {'queries': 1}}");
+    replies.put("GET /v1/alerts/rules", "{'rules': []}");
+    replies.put("GET /v1/status", "{'time_ms': 9000000}");
+    assertThat(apply(named("floods").replace("dst_ip", "src_ip") + named("a"), false)).isZero();
+    assertThat(changes)
+        .containsExactly("POST /v1/queries", "DELETE /v1/queries/q-1", "POST /v1/queries/batch");
+  }
+
+  @Test
+  void aRefusalAfterAReplacementKeepsTheSuccessorAndPrunesNothing() throws IOException {
+    String other = FLOODS.replace("q-1", "q-3").replace("floods", "other");
+    replies.put("GET /v1/queries", "{'queries': [" + FLOODS + ", " + other + "]}");
+    replies.put("DELETE /v1/queries/q-3", "{'last_epoch': 12}");
+    replies.put("GET /v1/alerts/rules", "{'rules': []}");
+    replies.put("GET /v1/status", "{'time_ms': 9000000}");
+    replies.put("POST /v1/queries/batch", "{'results': [{'status': 422, 'body': {}}]}");
+    assertThat(apply(named("floods").replace("dst_ip", "src_ip") + named("renamed"), false))
+        .isEqualTo(ExitCodes.REFUSED);
+    assertThat(changes)
+        .containsExactly("POST /v1/queries", "DELETE /v1/queries/q-1", "POST /v1/queries/batch");
+  }
+
+  @Test
+  void longQueriesAreSplitOverBatches() throws IOException {
+    String prefixes =
+        IntStream.range(0, 3_000)
+            .mapToObj(n -> "'2001:db8:aaaa:bbbb:cccc:%x::/96'".formatted(2 * n))
+            .collect(Collectors.joining(","));
+    String query =
+        "{'name': 'n%d', 'key': ['dst_ip'], 'measure': 'bytes', 'filter': {'src_ip': [%s]}}";
+    String file =
+        IntStream.range(0, 12)
+            .mapToObj(n -> query.formatted(n, prefixes).replace('\'', '"'))
+            .collect(Collectors.joining(",", "[", "]"));
+    replies.put("POST /v1/queries/batch", "{'results': " + Collections.nCopies(12, ADDED) + "}");
+    assertThat(apply(file, false)).isZero();
+    assertThat(changes).filteredOn("POST /v1/queries/batch"::equals).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "-- noc.sql\n"})
+  void aFileThatMayHaveBeenCutOffPrunesNothing(String text) throws IOException {
+    assertThatThrownBy(() -> apply(text, false)).hasMessageContaining("write [] in it");
+    assertThat(changes).isEmpty();
+
+    assertThat(apply("[]", false)).isZero();
+    assertThat(changes).containsExactly("DELETE /v1/queries/q-1");
   }
 
   private static String named(String name) {

@@ -160,6 +160,8 @@ class CommandLineIT {
     assertThat(foretoldAndApplied(" --prune", files)).contains("siren,skip", "list,peers,refused");
     assertThat(standingRulesOf("git")).hasSize(1);
     Files.writeString(queries, "");
+    run("query apply --prune", files).exits(ExitCodes.MALFORMED);
+    Files.writeString(queries, "[]");
     assertThat(foretoldAndApplied(" --prune", files))
         .contains("siren,remove", "by-peer,cancel", "list,peers,remove");
     assertThat(standingRulesOf("git")).isEmpty();
