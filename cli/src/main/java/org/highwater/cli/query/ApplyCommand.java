@@ -116,11 +116,7 @@ final class ApplyCommand extends RemoteCommand {
     private final RuleChanges rules;
     private final DryRun forecast;
 
-    Pass(
-        HighwaterClient client,
-        Manifest manifest,
-        Wanted wanted,
-        Report report) {
+    Pass(HighwaterClient client, Manifest manifest, Wanted wanted, Report report) {
       this.client = client;
       this.wanted = wanted.queries();
       emptyFiles = wanted.emptyFiles();
@@ -139,7 +135,8 @@ final class ApplyCommand extends RemoteCommand {
       if (!pruned.isEmpty() && !emptyFiles.isEmpty()) {
         throw QuerySources.malformed(
             "%s has no query, so it may have been cut off, and --prune would cancel %s. If it is meant to be empty, write [] in it."
-                .formatted(emptyFiles.getFirst(), Figures.count(pruned.size(), "query", "queries")));
+                .formatted(
+                    emptyFiles.getFirst(), Figures.count(pruned.size(), "query", "queries")));
       }
       rules.findQueries(wanted, pruned, name -> QueryNames.idOf(client, name));
 
@@ -224,7 +221,8 @@ final class ApplyCommand extends RemoteCommand {
     private static List<Step> firstBatchOf(List<Step> steps) {
       int count = 0;
       for (int chars = 0; count < Math.min(steps.size(), BATCH_QUERIES); count++) {
-        chars += QueryJson.write(requireNonNull(steps.get(count).change().wanted())).toString().length();
+        chars +=
+            QueryJson.write(requireNonNull(steps.get(count).change().wanted())).toString().length();
         if (chars > BATCH_CHARS) {
           break;
         }
@@ -245,8 +243,7 @@ final class ApplyCommand extends RemoteCommand {
   }
 
   /** All files are read and checked before anything changes. */
-  private static Wanted read(List<Path> files, DeviceNames names)
-      throws IOException {
+  private static Wanted read(List<Path> files, DeviceNames names) throws IOException {
     Map<String, QueryRequest> wanted = new LinkedHashMap<>();
     List<Path> emptyFiles = new ArrayList<>();
     for (Path file : files) {
