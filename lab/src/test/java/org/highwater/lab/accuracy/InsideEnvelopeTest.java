@@ -371,6 +371,19 @@ class InsideEnvelopeTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "PF-960: behind a lossy filter, a key's pairs that share a coupon count once",
+      withExceptions = AssertionError.class)
+  void aCountOfOneHugeKeyStatesItsTrueTraffic() {
+    IntFunction<List<Row>> flood = id -> rows(700_000, () -> Row.v4(anyAddress(), 7, 60));
+    admit(1, flood, Stream.of("SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > 2000 WITHIN 30%"));
+
+    run(flood, 1);
+
+    assertThat(merge.merge().getFirst().traffic().total()).isCloseTo(700_000, withinPercentage(5));
+  }
+
+  @Test
   void aFloodOfSmallPacketsIsCountedInTimeAsAsked() {
     assertThat(degradedBySmallPackets(12_000_000, "1%")).isEmpty();
     assertThat(admitted).hasSizeGreaterThanOrEqualTo(10);
