@@ -20,4 +20,4 @@ It was not kept. A named transfer has a longer timeout than a resignation, and n
 
 ## Test
 
-None yet, beyond those two commands.
+None yet, beyond those two commands. At `a666d43f`, `lab sim --scenario FAR_SITES --kinds KILL_A_THIRD,CUT_FROM_PEERS --seeds 1-300` fails one seed, 27, in a like way: two coordinators are cut off within 130 ms of a close, and a first answer lacks two healthy switches. That seed passed at `ef18d310`, and its cause was not traced.
