@@ -1,6 +1,9 @@
 package org.highwater.cli.apply;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.highwater.cli.exit.CommandException;
@@ -21,6 +24,10 @@ public final class Handover {
   private final HighwaterClient client;
   private final Query query;
   private final long fromEpoch;
+
+  /** With the first epoch of each. */
+  private final Map<JsonNode, Long> rulesForRoutes = new HashMap<>();
+
   private long watchedEpoch;
   private long raisedEpoch;
 
@@ -39,6 +46,10 @@ public final class Handover {
   public String add(JsonNode rule) {
     JsonNode saved = client.call(Request.post(RuleChanges.RULES, rule));
     long nextEpoch = saved.path("next_epoch").asLong();
+    if (saved.has("wait_epochs")) {
+      nextEpoch = Math.min(nextEpoch, rulesForRoutes.getOrDefault(rule, nextEpoch));
+      rulesForRoutes.put(rule, nextEpoch);
+    }
     long forEpochs = saved.path("wait_epochs").asLong(rule.path("for_epochs").asLong());
     long fullEpoch = fromEpoch + query.windowEpochs() - 1;
     watchedEpoch = Math.max(watchedEpoch, Math.max(fromEpoch, nextEpoch) + forEpochs);
@@ -48,6 +59,8 @@ public final class Handover {
 
   /** Takes how many alerts the old and the new rules have firing. */
   public void await(IntSupplier oldFiring, IntSupplier newFiring) {
+    // A narrower rule that was added since has lengthened their waits.
+    List.copyOf(rulesForRoutes.keySet()).forEach(this::add);
     // A key may not reach its threshold until the new window is full, and a share awaits every
     // switch once.
     long provedEpoch =

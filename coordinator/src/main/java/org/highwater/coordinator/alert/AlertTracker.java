@@ -201,7 +201,8 @@ final class AlertTracker {
     if (!rule.getOnKeys() || longestWait <= 1) {
       return;
     }
-    Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
+    Set<String> listed = alarmingKeys(answer);
+    Set<String> lasting = new LinkedHashSet<>(listed);
     Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
     long earliest = answer.epoch() - longestWait + 1;
     // A range's key may have a longer run than its own, which the answers show while they are kept.
@@ -221,11 +222,12 @@ final class AlertTracker {
     long places = Math.max(0, room() + yielding.size());
     Map<String, Long> starts = new LinkedHashMap<>();
     lasting.forEach(key -> starts.put(key, answer.epoch() - waitOf(key).epochs() + 1));
+    Set<String> staying = waits.longestOf(rule).isForParts() ? listed : Set.of();
     long first = starts.values().stream().min(Long::compare).orElse(answer.epoch());
     for (long epoch = first; epoch < answer.epoch() && places > 0 && !starts.isEmpty(); epoch++) {
       long at = epoch;
       Set<String> earlier = alarmingKeys(evidence.latestFinal(epoch));
-      Predicate<String> goesOn = query.isRange() ? continuing(earlier) : earlier::contains;
+      Predicate<String> goesOn = query.isRange() ? continuing(earlier, staying) : earlier::contains;
       starts.entrySet().removeIf(run -> run.getValue() <= at && !goesOn.test(run.getKey()));
     }
     for (Map.Entry<String, Long> run : starts.entrySet().stream().limit(places).toList()) {
@@ -242,19 +244,23 @@ final class AlertTracker {
    * A steady flood moves between a range's keys. So a prefix continues the run of itself, of the
    * other half of its parent, and of any prefix around it. It never continues a narrower one's, or
    * a fading flood on one host would raise its whole network.
+   *
+   * @param staying keys whose flood has not moved, so that the other half may have one of its own
    */
-  private static Predicate<String> continuing(Set<String> earlier) {
+  private static Predicate<String> continuing(Set<String> earlier, Set<String> staying) {
     Set<Prefix> listed = new HashSet<>();
     Set<Prefix> parents = new HashSet<>();
     for (String key : earlier) {
       Prefix prefix = Prefixes.parse(key).orElseThrow();
       listed.add(prefix);
-      parents.add(prefix.withLength(prefix.length() - 1));
+      if (!staying.contains(key)) {
+        parents.add(prefix.withLength(prefix.length() - 1));
+      }
     }
     return key -> {
       Prefix prefix = Prefixes.parse(key).orElseThrow();
       return parents.contains(prefix.withLength(prefix.length() - 1))
-          || IntStream.range(0, prefix.length())
+          || IntStream.rangeClosed(0, prefix.length())
               .mapToObj(prefix::withLength)
               .anyMatch(listed::contains);
     };

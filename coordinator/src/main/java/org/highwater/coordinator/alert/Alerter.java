@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.query.QueryRequest;
@@ -35,6 +37,7 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.FormerWebhook;
+import org.highwater.state.message.RouteReport;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.process.PeriodicTask;
 import org.jspecify.annotations.Nullable;
@@ -260,6 +263,17 @@ public final class Alerter implements AutoCloseable {
     if (stored == null || !alert.isAboutKey()) {
       return List.of();
     }
+    Optional<AlertDestination> mitigate =
+        state
+            .alerts()
+            .destination(alert.rule().getDestination())
+            .filter(AlertState::announcesRoutes);
+    if (mitigate.isPresent()) {
+      // Its rules were checked when they were added.
+      return isHeldPrefix(alert, mitigate.get())
+          ? List.of("a part of it may be all its flood")
+          : List.of();
+    }
     QueryRequest request = stored.versionAt(alert.track().getListedEpoch()).request();
     List<String> owners =
         RuleOwnership.objections(
@@ -268,6 +282,18 @@ public final class Alerter implements AutoCloseable {
             request.draft(),
             state.queries().lists()::find);
     return Stream.concat(RouteAction.hazardsOf(request).stream(), owners.stream()).toList();
+  }
+
+  /** A {@code mitigate} that has restarted no longer knows which ended alert held it back. */
+  private boolean isHeldPrefix(Alert alert, AlertDestination to) {
+    AlertProgress told = progressOf(alert.rule());
+    String key = alert.track().getKey();
+    RouteReport report = told.getRoutesMap().get(key);
+    return report != null
+        && report.getState() == RouteReport.State.AWAITING_APPROVAL
+        && told.getTracksList().stream()
+            .anyMatch(track -> Alert.incident(alert.rule(), track).equals(alert.incident()))
+        && RouteWaits.at(to, state).of(alert.rule(), key).isForParts();
   }
 
   /** An operator may be waiting to see these. */

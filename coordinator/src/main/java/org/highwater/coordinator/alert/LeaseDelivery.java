@@ -2,12 +2,16 @@ package org.highwater.coordinator.alert;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.route.RouteWaits;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -23,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * accepted what it raised, and a retry has only each alert's last state, so memory is bounded.
  */
 final class LeaseDelivery extends DeliveryQueue {
+  /** Chosen by hand: another coordinator takes over a dead one's queries well within this. */
+  private static final long LONGEST_HOLD_MS = 2 * Epochs.LENGTH_MS;
+
   /** While delivery fails, each rule is also followed ahead of it, to show what is firing. */
   private final Map<Long, RuleOutbox> lookAheads = new HashMap<>();
 
@@ -112,6 +119,7 @@ final class LeaseDelivery extends DeliveryQueue {
     batch.clear();
     int room = BATCH_ALERTS;
     int reads = 0;
+    Set<AlertRule> narrower = new LinkedHashSet<>();
     for (AlertRule rule : inTurn(rules, lastRuleServed)) {
       RuleOutbox outbox = outboxOf(rule);
       if (outbox.isIdle(rule, reader) && !outbox.mayRenew(rule, nowMs)) {
@@ -119,17 +127,51 @@ final class LeaseDelivery extends DeliveryQueue {
       }
       if (++reads > RULES_PER_STEP && !isFailing()) {
         wake.run();
-        return;
+        break;
       }
       lastRuleOfBatch = room > 0 ? rule.getNumber() : lastRuleOfBatch;
-      outbox.readLeases(rule, Destination.of(destination), waits, reader, nowMs);
+      readLeases(rule, destination, waits, reader, nowMs);
       if (outbox.alerts().isEmpty()) {
         outbox.accepted();
       } else if (room > 0) {
         batch.add(outbox);
         room -= outbox.alerts().size();
+        if (outbox.asksForLeases()) {
+          narrower.addAll(waits.narrowerThan(rule));
+        }
       }
     }
+    // A mitigate that has restarted would take a prefix without its hosts for a spread flood.
+    for (AlertRule rule : narrower) {
+      if (room <= 0) {
+        return;
+      }
+      RuleOutbox outbox = outboxOf(rule);
+      room += batch.remove(outbox) ? outbox.alerts().size() : 0;
+      outbox.renewNow();
+      readLeases(rule, destination, waits, reader, nowMs);
+      if (outbox.alerts().isEmpty()) {
+        outbox.accepted();
+      } else {
+        batch.add(outbox);
+        room -= outbox.alerts().size();
+      }
+    }
+  }
+
+  /**
+   * An epoch's answers are published in any order. So one that lists prefixes is read only once the
+   * narrower rules have delivered the same reports' alerts, or have had ample time to.
+   */
+  private void readLeases(
+      AlertRule rule, AlertDestination to, RouteWaits waits, AnswerReader reader, long nowMs) {
+    Predicate<Answer> mustWait =
+        answer ->
+            !answer.keys().isEmpty()
+                && Math.abs(nowMs - answer.publishedAtMs()) < LONGEST_HOLD_MS
+                && waits.narrowerThan(rule).stream()
+                    .anyMatch(other -> outboxOf(other).isBehind(answer, other, reader));
+    outboxOf(rule).readLeases(rule, Destination.of(to), waits, mustWait, reader, nowMs);
   }
 
   private CompletableFuture<WebhookClient.Result> send(AlertDestination destination, long nowMs) {

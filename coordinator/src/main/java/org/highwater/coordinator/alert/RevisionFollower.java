@@ -311,7 +311,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     return answer.contributorsOfLastEpoch().plus(answer.leftOut());
   }
 
-  private static DeviceSet unheard(Answer answer) {
+  static DeviceSet unheard(Answer answer) {
     return answer.missingInLastEpoch().minus(answer.leftOut());
   }
 

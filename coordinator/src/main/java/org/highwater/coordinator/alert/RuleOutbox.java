@@ -11,8 +11,10 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.route.RouteWaits;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -25,6 +27,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.OpenEpoch;
 import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.message.RaisedAlerts;
 import org.highwater.state.message.RouteDecision;
@@ -70,6 +73,10 @@ final class RuleOutbox {
   private @Nullable AlertProgress afterAlerts;
   private long renewedAtMs;
   private boolean owesRenewal;
+
+  /** Whether the last read stopped at an answer that must wait for other rules. */
+  private boolean isHeld;
+
   private List<RouteDecision> sentDecisions = List.of();
 
   RuleOutbox(ClusterState state, LongConsumer skippedEpochs) {
@@ -120,6 +127,49 @@ final class RuleOutbox {
     owesRenewal |= delivered != null && delivered.getRefusalsCount() > 0;
   }
 
+  /** Has the next read send all that is firing. */
+  void renewNow() {
+    owesRenewal = true;
+  }
+
+  boolean asksForLeases() {
+    return alerts.stream().anyMatch(RuleOutbox::asksForLease);
+  }
+
+  /**
+   * Whether the rule has yet to deliver what its query makes of the reports behind another query's
+   * answer.
+   */
+  boolean isBehind(Answer other, AlertRule rule, AnswerReader reader) {
+    long epoch = other.epoch();
+    AlertProgress told = delivered(rule);
+    boolean watches =
+        epoch >= rule.getFirstEpoch()
+            && epoch <= rule.getLastEpoch()
+            && state
+                .queries()
+                .find(rule.getQuery())
+                .map(StoredQuery::planned)
+                .filter(query -> epoch >= query.firstEpoch() && epoch <= query.lastEpoch())
+                .isPresent();
+    if (!watches) {
+      return false;
+    }
+    boolean isFinal = epoch < told.getNextEpoch();
+    int revision =
+        (isFinal ? told.getRevisedEpochsList() : told.getOpenEpochsList())
+            .stream()
+                .filter(one -> one.getEpoch() == epoch)
+                .mapToInt(OpenEpoch::getRevision)
+                .findFirst()
+                .orElse(isFinal ? 0 : -1);
+    AnswerReader.Parsed own = revision < 0 ? null : reader.read(rule.getQuery(), epoch, revision);
+    return own == null
+        || !RevisionFollower.unheard(own.answer())
+            .intersect(other.contributorsOfLastEpoch())
+            .isEmpty();
+  }
+
   /** The destination has accepted all of {@link #alerts}. */
   void accepted() {
     delivered = afterAlerts == null ? delivered : afterAlerts;
@@ -152,7 +202,7 @@ final class RuleOutbox {
    */
   RaisedAlerts readEvents(AlertRule rule, AnswerReader reader, int room) {
     afterAlerts = withFormerClustersInDoubt(delivered(rule), rule);
-    read(rule, RouteWaits.AS_ASKED, reader, room);
+    read(rule, RouteWaits.AS_ASKED, answer -> false, reader, room);
     AlertProgress after = requireNonNull(afterAlerts);
     RaisedAlerts.Builder raised =
         RaisedAlerts.newBuilder()
@@ -190,19 +240,28 @@ final class RuleOutbox {
   /** Reads on and sends nothing, and returns what is firing by then. */
   List<AlertTrack> skim(AlertRule rule, RouteWaits waits, AnswerReader reader) {
     if (!isIdle(rule, reader)) {
-      read(rule, waits, reader, Integer.MAX_VALUE);
+      read(rule, waits, answer -> false, reader, Integer.MAX_VALUE);
       accepted();
     }
     return delivered(rule).getTracksList().stream().filter(AlertTrack::getFiring).toList();
   }
 
-  /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
+  /**
+   * For leases: reads on even while alerts wait, so that a retry says what is true by then.
+   *
+   * @param mustWait whether an answer is not to be read yet, which holds up no renewal
+   */
   void readLeases(
-      AlertRule rule, Destination to, RouteWaits waits, AnswerReader reader, long nowMs) {
-    RevisionFollower follower = read(rule, waits, reader, Integer.MAX_VALUE);
+      AlertRule rule,
+      Destination to,
+      RouteWaits waits,
+      Predicate<Answer> mustWait,
+      AnswerReader reader,
+      long nowMs) {
+    RevisionFollower follower = read(rule, waits, mustWait, reader, Integer.MAX_VALUE);
     if (follower != null && afterAlerts != null) {
       long present = Epochs.at(nowMs);
-      boolean hasReadAll = afterAlerts.getPosition() >= reader.lastPosition();
+      boolean hasReadAll = isHeld || afterAlerts.getPosition() >= reader.lastPosition();
       boolean isCurrent = hasReadAll && follower.isCurrentAt(present);
       if (mustRenew(rule, nowMs) || (owesRenewal && isCurrent)) {
         sentDecisions = state.alerts().decisionsOf(rule);
@@ -344,7 +403,8 @@ final class RuleOutbox {
 
   /** Null if there is nothing more to follow. */
   private @Nullable RevisionFollower read(
-      AlertRule rule, RouteWaits waits, AnswerReader reader, int room) {
+      AlertRule rule, RouteWaits waits, Predicate<Answer> mustWait, AnswerReader reader, int room) {
+    isHeld = false;
     AlertProgress from = afterAlerts == null ? delivered(rule) : afterAlerts;
     if (from.getFinished()) {
       return null;
@@ -393,6 +453,7 @@ final class RuleOutbox {
                 from.getPosition(),
                 lastEpoch,
                 query.threshold() instanceof Threshold.Share,
+                mustWait,
                 room);
     adoptEarlyAlerts(follower, rule, position + 1);
     resolveOrphans(follower, rule, query, from.getPosition(), position);
@@ -436,6 +497,7 @@ final class RuleOutbox {
       long position,
       long lastEpoch,
       boolean isShare,
+      Predicate<Answer> mustWait,
       int room) {
     AnswerState answers = state.answers();
     long oldestEpoch = answers.oldestEpoch();
@@ -469,6 +531,10 @@ final class RuleOutbox {
         }
         if (skipLostEpochs(follower, rule, entry.position())) {
           // The next read begins the new history, and knows which alerts are from before it.
+          return entry.position() - 1;
+        }
+        if (mustWait.test(parsed.answer())) {
+          isHeld = true;
           return entry.position() - 1;
         }
         adoptEarlyAlerts(follower, rule, entry.position());

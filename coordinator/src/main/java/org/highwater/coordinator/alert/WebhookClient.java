@@ -146,8 +146,7 @@ public final class WebhookClient {
           postOnceItReplies(
               to,
               leasesUrl,
-              Payloads.alertmanager(
-                  alerts, deviceNames, cluster.get(), alert -> List.of(), leasedAtMs));
+              Payloads.alertmanager(alerts, deviceNames, cluster.get(), hazards, leasedAtMs));
     };
   }
 

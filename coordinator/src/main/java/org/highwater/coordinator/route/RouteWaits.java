@@ -1,6 +1,7 @@
 package org.highwater.coordinator.route;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,11 @@ public final class RouteWaits {
       return epoch - startOf(sinceEpoch) + 1 >= epochs;
     }
 
+    /** Whether some rule can list a part of the key. */
+    public boolean isForParts() {
+      return fromEpoch != Long.MIN_VALUE;
+    }
+
     private Wait orLonger(Wait other) {
       return new Wait(Math.max(epochs, other.epochs), Math.max(fromEpoch, other.fromEpoch));
     }
@@ -64,6 +70,13 @@ public final class RouteWaits {
 
   private static final Wait NONE = new Wait(0, Long.MIN_VALUE);
 
+  /** Ranges can list parts of each other's keys. A total order keeps them from both waiting. */
+  private static final Comparator<Watcher> WIDEST_FIRST =
+      Comparator.<Watcher>comparingInt(one -> one.part().longest(false) + one.part().longest(true))
+          .thenComparing(one -> !one.part().isRange())
+          .thenComparingInt(Watcher::windowEpochs)
+          .thenComparingLong(one -> one.rule().getNumber());
+
   private final Map<Long, Watcher> byRule = new HashMap<>();
   private final Map<String, List<Watcher>> byOwner = new HashMap<>();
   private final Map<Place, Wait> known = new HashMap<>();
@@ -77,15 +90,37 @@ public final class RouteWaits {
     }
     RouteWaits waits = new RouteWaits();
     for (AlertRule rule : state.alerts().rules()) {
-      if (rule.getOnKeys() && rule.getDestination().equals(destination.getName())) {
-        state
-            .queries()
-            .find(rule.getQuery())
-            .flatMap(all -> watcher(rule, all))
-            .ifPresent(waits::add);
+      if (rule.getDestination().equals(destination.getName())) {
+        waits.add(rule, state);
       }
     }
     return waits;
+  }
+
+  /**
+   * How many epochs a rule for routes needs to raise its widest keys, or nothing for another rule.
+   *
+   * @param saved a follower's state may not have it yet
+   */
+  public static Optional<Long> epochsToRaise(AlertRule saved, ClusterState state) {
+    return state
+        .alerts()
+        .destination(saved.getDestination())
+        .filter(AlertState::announcesRoutes)
+        .map(
+            destination -> {
+              RouteWaits waits = at(destination, state);
+              waits.add(saved, state);
+              Wait wait = waits.longestOf(saved);
+              long nextEpoch = state.alerts().progressOf(saved).getNextEpoch();
+              return wait.startOf(nextEpoch) - nextEpoch + wait.epochs();
+            });
+  }
+
+  private void add(AlertRule rule, ClusterState state) {
+    if (rule.getOnKeys() && !byRule.containsKey(rule.getNumber())) {
+      state.queries().find(rule.getQuery()).flatMap(all -> watcher(rule, all)).ifPresent(this::add);
+    }
   }
 
   private void add(Watcher watcher) {
@@ -137,6 +172,22 @@ public final class RouteWaits {
         : Stream.of(false, true)
             .map(v6 -> waitOf(watcher, v6, watcher.part().shortest(v6)))
             .reduce(NONE, Wait::orLonger);
+  }
+
+  /** The owner's other rules, whose alerts {@code mitigate} must have before this one's. */
+  public List<AlertRule> narrowerThan(AlertRule rule) {
+    Watcher wide = byRule.get(rule.getNumber());
+    if (wide == null) {
+      return List.of();
+    }
+    return byOwner.getOrDefault(rule.getOwner(), List.of()).stream()
+        .filter(
+            other ->
+                other.part().longest(false) > wide.part().shortest(false)
+                    || other.part().longest(true) > wide.part().shortest(true))
+        .filter(other -> WIDEST_FIRST.compare(other, wide) > 0)
+        .map(Watcher::rule)
+        .toList();
   }
 
   private Wait waitOf(Watcher watcher, boolean v6, int length) {

@@ -1534,7 +1534,7 @@ components:
         on_keys: {type: boolean}
         on_degraded: {type: boolean}
         for_epochs: {type: integer, description: Answers in a row before an alert fires.}
-        wait_epochs: {type: integer, description: "Only when it is added: for_epochs, or more if its routes must wait for narrower rules."}
+        wait_epochs: {type: integer, description: "Only when a rule for routes is added: for_epochs, or more if it must wait for narrower rules."}
         hold_down_epochs: {type: integer, description: Answers in a row before it is resolved.}
         next_epoch:
           type: integer

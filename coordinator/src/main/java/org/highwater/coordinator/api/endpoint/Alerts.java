@@ -106,16 +106,10 @@ final class Alerts {
     rule.setAbsent(AbsentSwitches.getDefaultInstance());
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
-    int waitEpochs =
-        backend
-            .state()
-            .alerts()
-            .destination(saved.getDestination())
-            .map(to -> RouteWaits.at(to, backend.state()))
-            .orElse(RouteWaits.AS_ASKED)
-            .longestOf(saved)
-            .epochs();
-    return Reply.json(view(saved).put("wait_epochs", waitEpochs)).withStatus(201);
+    ObjectNode json = view(saved);
+    RouteWaits.epochsToRaise(saved, backend.state())
+        .ifPresent(wait -> json.put("wait_epochs", wait));
+    return Reply.json(json).withStatus(201);
   }
 
   Reply removeRule(Call call) {

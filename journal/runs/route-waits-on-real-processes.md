@@ -1,0 +1,23 @@
+# The waits of routes, on real processes
+
+Somebody who had not written [A-1304](../bugs/A-1304-prefix-does-not-outwait-every-part.md)'s fix ran three coordinators, a switch that replayed a made-up trace, seven `mitigate`s and GoBGP, whose table was read every 0.3 s. Windows were 30 s, and epsilon 10%. The load average was 40 to 90 on 32 cores. The same script ran once before the fixes of [A-1305](../bugs/A-1305-more-ways-to-a-wider-route.md), and once with all but the third.
+
+| case | before | after |
+| --- | --- | --- |
+| 20 hosts at 1.05 thresholds, each listed in the epoch in which its /24's wait ends | **2 /24s announced** | none |
+| a spread flood beside them | its route came with the 7th answer, as documented | the same |
+| `dst_ip/16..24` with `dst_ip/20..32` | only the host, and the spread flood's /24 | the same |
+| a range, with a spread flood on the next /24 | **the host's /24 stood** | only the host |
+| `query apply` replaces both queries in mid-flood | no wider route, but **a gap of 25 s** in the spread flood's | no gap |
+| it replaces both rules, and lengthens the hosts' `for` | **a gap of 55 s** | no gap |
+| `mitigate` restarts | **the host's /24 stood for 24 s** | only the host |
+| 20 hosts at 1.01 thresholds, without a window | some /24s were announced | the same |
+
+In the last case the hosts were inside epsilon, so answers rightly left them out in some epochs. The guide now says so. [A-1306](../bugs/A-1306-host-inside-a-listed-prefix.md) stays open.
+
+**Changed tests.** `aPrefixWaitsJustUntilAHostsFloodHasFilledItsWindow` and `aPrefixOutwaitsEveryRuleThatCanListAPartOfIt` now expect exactly the prefix and its host in the prefix's request, and not the prefix alone. `aPrefixWaitsAnewIfTheWindowForHostsBeginsAgain` and `aPrefixsAlertReachesMitigateOnlyAfterAHostsCouldHave` also publish the hosts' last answers, for which the prefix now waits.
+
+## Read as well
+
+- **[G-231](../bugs/G-231-stale-rate-before-first-options.md).** The proof holds: no wait covers every router. It does not show that no wait would help. A minute's wait would cover routers whose first options come within it, so leaving those is a choice, in favour of healthy routers' first answers. The tests of the named epochs pass. `BelievedRate` ignores a second refutation of a statement that is older than the first refutation, so with two samplers it may name too few epochs. That was read, and not run.
+- **`cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing`** is stricter than before. It keeps both cases and their assertion, and adds a third, each one's reason, and a control that must count.
