@@ -632,6 +632,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [PF-957](PF-957-a-cold-or-flooded-epoch-degrades-a-few.md). A full link's cold or flooded epoch sometimes degrades a few queries inside their envelopes
 - [PF-958](PF-958-a-healthy-capture-is-always-slow.md). A healthy capture is always shown as slow
 - [PF-959](PF-959-a-thinned-count-overstates-its-traffic.md). A distinct count that is thinned in mid-epoch can overstate its `traffic` many times
+- [PF-960](PF-960-a-huge-key-understates-a-counts-traffic.md). A distinct count understates its `traffic` if one key has most of the pairs
 - [Q-1401](Q-1401-first-prices-were-noisy.md). A plan that fits was sometimes refused after the switches' first epoch
 - [Q-1402](Q-1402-absolute-threshold-on-idle-samples.md). On idle sampled input, admission chose an absolute threshold
 - [Q-1403](Q-1403-statistics-were-not-waited-for.md). A request did not wait for the statistics that it was meant to wait for
