@@ -16,6 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.highwater.cli.exit.CommandException;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
@@ -115,8 +116,15 @@ final class Operators {
   /** One that is no part of the mix, and stands until the end. */
   void submitExtra(ObjectNode query) throws InterruptedException {
     hasExtraQueries = true;
-    if (submit(query).isEmpty()) {
-      throw new IllegalStateException("there is no room for " + query);
+    Call reply = send(query);
+    if (reply.status() != 201) {
+      JsonNode problem = reply.requiredReply();
+      throw new CommandException(
+          "nothing was checked, since a query that this run needs was refused: %s. %s%s"
+              .formatted(
+                  problem.path("text").asText(query.toString()),
+                  problem.path("detail").asText(),
+                  reply.status() == 422 ? " Run it again with fewer --queries." : ""));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.core.answer.Answer;
@@ -18,8 +19,8 @@ import org.highwater.lab.oracle.Oracle.Wrong;
 /**
  * Holds streamed answers to those that one process makes of the same recorded epoch. An answer must
  * equal the merge of its contributors' reports. A revision may instead equal the extension of the
- * revision before by the added switches, and must then also agree with that merge within both
- * answers' bounds.
+ * revision before by the added switches, and must then also have that merge's total, and agree
+ * with it within both answers' bounds.
  */
 final class ReferenceAnswers {
   private record Name(long query, long epoch, int revision) {}
@@ -98,6 +99,9 @@ final class ReferenceAnswers {
       faults.addAll(
           reference == null ? List.of("it adds no switch") : differences(streamed, reference));
       faults.addAll(Differences.beyondTheirBounds(streamed, suspect.merged()));
+      if (!Objects.equals(streamed.total(), suspect.merged().total())) {
+        faults.add("its total is not that of its contributors");
+      }
       if (faults.isEmpty()) {
         extensions++;
       } else {

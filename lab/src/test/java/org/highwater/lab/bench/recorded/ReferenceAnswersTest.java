@@ -18,6 +18,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.oracle.Oracle.Wrong;
+import org.highwater.language.QueryText;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
@@ -78,6 +79,20 @@ class ReferenceAnswersTest {
     assertThat(check(extensionWith(LATE_BYTES))).hasSize(1);
   }
 
+  @Test
+  void anExtensionThatInheritsAWrongTotalIsWrongToo() {
+    Query share = QueryText.parse("SELECT src_ip HAVING SUM(bytes) > 20% WITHIN 10%");
+    Plan plan =
+        PLAN.withQueries(
+            List.of(new PlannedQuery(1, share, SUM, new Envelope(1e6, 1e6), EPOCH, EPOCH, 2, 2)));
+    Answer before = mergeWith(plan, 401, LATE_BYTES).merge(DeviceSet.parse("0")).getFirst();
+    LocalMerge right = mergeWith(plan, 400, LATE_BYTES);
+    Answer extension = right.extend(List.of(before), DeviceSet.parse("1")).getFirst();
+    List<Claim> claims = List.of(new Claim(share, before), new Claim(share, extension));
+
+    assertThat(new ReferenceAnswers(right, _ -> false).check(claims)).hasSize(2);
+  }
+
   private List<Wrong> check(Answer... answers) {
     return references.check(Stream.of(answers).map(each -> new Claim(QUERY, each)).toList());
   }
@@ -87,19 +102,23 @@ class ReferenceAnswersTest {
   }
 
   private static LocalMerge mergeWith(int lateBytes) {
-    Catalog catalog = new Catalog(PLAN, DeviceSet.parse("0-1"), List.of(), Set.of());
+    return mergeWith(PLAN, 400, lateBytes);
+  }
+
+  private static LocalMerge mergeWith(Plan plan, int punctualTotal, int lateBytes) {
+    Catalog catalog = new Catalog(plan, DeviceSet.parse("0-1"), List.of(), Set.of());
     LocalMerge merge = new LocalMerge(EPOCH, catalog, 1, 1);
-    report(merge, 0, 400);
-    report(merge, 1, lateBytes);
+    report(merge, 0, 400, punctualTotal);
+    report(merge, 1, lateBytes, lateBytes);
     return merge;
   }
 
-  private static void report(LocalMerge merge, int device, int bytes) {
+  private static void report(LocalMerge merge, int device, int bytes, int total) {
     FrameBuilder frames = new FrameBuilder((_, frame, _) -> merge.add(device, frame));
     frames.open(EPOCH);
     BlockBuilder block = new BlockBuilder();
     block.addV4(new KeyLayout(QUERY.key()), 0, 0, bytes);
     frames.add(SUM.id(), block, 1, new Summary(bytes, 0, 0, 0, 0));
-    frames.seal(new EpochTrailer(PLAN.version(), PLAN.baseVersion(), bytes, 1, 1));
+    frames.seal(new EpochTrailer(PLAN.version(), PLAN.baseVersion(), total, 1, 1));
   }
 }
