@@ -19,8 +19,8 @@ import org.highwater.lab.oracle.Oracle.Wrong;
 /**
  * Holds streamed answers to those that one process makes of the same recorded epoch. An answer must
  * equal the merge of its contributors' reports. A revision may instead equal the extension of the
- * revision before by the added switches, and must then also have that merge's total, and agree
- * with it within both answers' bounds.
+ * revision before by the added switches, and must then also have that merge's total, and agree with
+ * it within both answers' bounds.
  */
 final class ReferenceAnswers {
   private record Name(long query, long epoch, int revision) {}
