@@ -56,7 +56,7 @@ The last two are not in the model, whose faults never erase the last copy of a c
 
 The test of L-47 failed once for another reason. A node that had not caught up, and could not apply, won an election and kept the lead for good. Only caught-up nodes checked whether they held up the log, as at `d24b93b8`.
 Every node now does. One that steps down for that reason also stands aside, for longer than the others withhold their votes. The test was not changed.
-`MembershipIT.norDoesOneThatHasYetToCatchUp` has the case.
+`MembershipIT.aNodeThatHasYetToCatchUpDoesNotKeepALeadThatItWins` has the case.
 
 ## Wrong guesses, found by reading
 
@@ -103,7 +103,7 @@ On real processes, the test of L-24 fails without the check of clocks, and that 
 
 ## An order to join that was never obeyed
 
-`FixedSeatsIT.unlessAllThreeHaveRebootedAndThenBothLogsAreKept` failed once in CI, and its log was lost. Reading gave one way for it to hang.
+`FixedSeatsIT.bothLogsAreKeptIfThreeRebootedMachinesReviveTheirOldOne` failed once in CI, and its log was lost. Reading gave one way for it to hang.
 A node obeyed `join` only on a *reply* from the new cluster. If the founder had moved, and the node was stopped before it heard of that, it polled the old address for good, while the founder polled it in vain.
 `anOrderToJoinIsObeyedThoughOnlyTheFounderKnowsItsAddress` stages that, and hung. A node now also heeds those that poll it. Nothing was lost either way.
 That this was the failure in CI is inferred. The lanes now end with each failure's first lines.

@@ -16,7 +16,7 @@ A late revision's hold-down was counted from the present. And a backlog used up,
 
 ## Test
 
-`AlertDeliveryTest.aFloodThatALateRevisionShowsLongEndedGetsNoLeaseUntilItReturns` and `WholeNetworkTest.norDoesItResolveAFloodWhoseSwitchReturnsLast`. The case was run again on real processes, and passed.
+`AlertDeliveryTest.aFloodThatALateRevisionShowsLongEndedGetsNoLeaseUntilItReturns` and `WholeNetworkTest.aLongOutageDoesNotResolveAFloodWhoseSwitchReturnsLast`. The case was run again on real processes, and passed.
 
 ## Cost
 

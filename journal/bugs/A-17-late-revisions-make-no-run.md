@@ -19,7 +19,7 @@ A rule could still miss such a run if over 64 later epochs were revised first. N
 
 ## Test
 
-`LostAlertsTest.theyDoSoMinutesLateAfterAnOutageThoughEveryLaterEpochHasBeenRevised` fails without the fix and passes with it.
+`LostAlertsTest.revisionsMakeARunMinutesLateAfterAnOutageThoughEveryLaterEpochHasBeenRevised` fails without the fix and passes with it.
 Of 6,000 random streams with outages of up to four minutes, 5 missed an alert before, and none does now.
 
 ## Cost

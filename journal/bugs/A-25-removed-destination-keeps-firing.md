@@ -17,7 +17,7 @@ An independent tester of this fix found that it missed a lease that had just bee
 
 ## Test
 
-`AlertsTest.aHealthyDestinationStaysUntilItsAlertsAreResolved` fails without the fix. `oneThatAcceptsNothingCanBeRemoved` has the dead destination, and `soDoesOneThatMayHoldALeaseWhichNoBackupEnds` the lease.
+`AlertsTest.aHealthyDestinationStaysUntilItsAlertsAreResolved` fails without the fix. `aDestinationThatAcceptsNothingCanBeRemoved` has the dead destination, and `aDestinationStaysWhileItMayHoldALeaseThatNoBackupEnds` the lease.
 
 ## Cost
 

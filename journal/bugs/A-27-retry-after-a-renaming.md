@@ -18,7 +18,7 @@ Queries that an earlier release saved have no digest, and are compared as before
 
 ## Test
 
-`RepeatedChangesTest.aRetryGetsItsQueryAlthoughASwitchThatItNamesWasRenamed` and `soDoesOneThatTheFirstAttemptOvertakes` fail without the fix. The first case was run again on real processes, and got its 201.
+`RepeatedChangesTest.aRetryGetsItsQueryAlthoughASwitchThatItNamesWasRenamed` and `aRetryThatTheFirstAttemptOvertakesGetsItsQueryDespiteARenamedSwitch` fail without the fix. The first case was run again on real processes, and got its 201.
 
 ## Cost
 

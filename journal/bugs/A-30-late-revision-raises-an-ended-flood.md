@@ -20,7 +20,7 @@ A late beginning cannot be told from a flood of its own until the later revision
 
 ## Test
 
-`RevisionFollowerTest.aLateRevisionRaisesNoSecondIncidentForAFloodThatHasEnded` fails without the fix. It also shows that a later flood is still raised. `norIfItsLateEndIsLongerThanTheHoldDown` fails without the stretching, and `norIfItsLateBeginningIs` is marked as expected to fail.
+`RevisionFollowerTest.aLateRevisionRaisesNoSecondIncidentForAFloodThatHasEnded` fails without the fix. It also shows that a later flood is still raised. `aFloodsLateEndRaisesNoSecondIncidentThoughItIsLongerThanTheHoldDown` fails without the stretching, and `aFloodsLateBeginningRaisesNoSecondIncidentThoughItIsLongerThanTheHoldDown` is marked as expected to fail.
 The first case was run again on real processes, and passed.
 
 ## Cost
@@ -31,8 +31,8 @@ A rule's saved progress grows by about 35 bytes for each such incident, and keep
 
 A late beginning cannot be told from a separate, earlier flood on the same key, but it need not be. [An incident](../incidents.md) takes pulses within five minutes as one attack, and the operator has had later news of that key.
 So a late epoch now joins any ended alert of its key that was resolved after it, as it already joined one that was still firing. The alert's start moves back, and so does the incident's. A flood that came after the last alert is still raised.
-`norIfItsLateBeginningIs` passes unchanged.
+`aFloodsLateBeginningRaisesNoSecondIncidentThoughItIsLongerThanTheHoldDown` passes unchanged.
 
 One case still fired twice, by design: a late *end* whose own hold-down was still running, since that flood might be going on. [It failed one run of `late-alert`](../runs/promises-after-the-redesigns.md).
 That guess is not needed. A revision makes its switch awaited again, so a flood that goes on there shows in the next open epoch. The exception was deleted, and such a flood is raised again at most a hold-down later than before.
-The two histories are `norIfItsLateEndIsSoRecentThatItsHoldDownWouldStillRun` and `butAFloodThatGoesOnAtTheLateSwitchIsRaisedByItsNextEpoch`.
+The two histories are `aFloodsLateEndRaisesNoSecondIncidentThoughItsHoldDownWouldStillRun` and `aFloodThatGoesOnAtALateSwitchIsRaisedByItsNextEpoch`.

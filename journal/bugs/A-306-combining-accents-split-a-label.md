@@ -16,7 +16,7 @@ The fix of A-109 did not normalize.
 
 ## Test
 
-`NamesCsvTest.norDoesTheWayThatItsAccentsAreEncoded`. The case was run again on real processes, and passed.
+`NamesCsvTest.theEncodingOfItsAccentsDoesNotSplitALabel`. The case was run again on real processes, and passed.
 
 ## Cost
 

@@ -22,8 +22,8 @@ The second form ended an alert on a degraded answer that still listed its key, a
 
 ## Test
 
-`AlertTrackerTest.aKeyThatIsListedAfterALongGapIsANewIncident` and `oneThatIsNotListedThenIsResolvedAtOnce`, and `AlertDeliveryTest.anAlertFromBeforeThoseEpochsGetsNoNewLease`, fail without the fix.
-The first of them, and `soItIsFromAnswersThatMayStillBeRevised`, fail with its first form too. `aDegradedAnswerThatListsItFarBelowTheThresholdLeavesItInDoubt` fails with its second. `aGapThatIsShorterThanTheHoldDownEndsNoIncident` has the other side. `itStaysInDoubtWheneverItsSwitchIsMissing` and `soItDoesIfItIsNeverListedForLongEnough` fail with its third.
+`AlertTrackerTest.aKeyThatIsListedAfterALongGapIsANewIncident` and `anAlertWhoseKeyIsNotListedAfterALongGapIsResolvedAtOnce`, and `AlertDeliveryTest.anAlertFromBeforeThoseEpochsGetsNoNewLease`, fail without the fix.
+The first of them, and `aKeyThatRevisableAnswersListAfterALongGapIsANewIncident`, fail with its first form too. `aDegradedAnswerThatListsItFarBelowTheThresholdLeavesItInDoubt` fails with its second. `aGapThatIsShorterThanTheHoldDownEndsNoIncident` has the other side. `anAlertStaysInDoubtWheneverItsSwitchIsMissing` and `anAlertStaysInDoubtIfItsKeyIsNeverListedForLongEnough` fail with its third.
 On real processes, [an independent tester](../runs/testing-the-last-fixes-for-alerts-and-merges.md) reran both first cases with the fix's first form, and the case of `--for` with its second, and all passed.
 [Another independent tester](../runs/testing-the-last-corrections.md) reran both first cases and that of `--for` with the second form, and they passed, but a case with degraded answers failed.
 [An independent tester of the final code](../runs/testing-the-final-code.md) reran the case with degraded answers, and it passed, but an alert in doubt ended when its switch went missing for the second time.

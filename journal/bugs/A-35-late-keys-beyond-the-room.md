@@ -14,7 +14,7 @@ Such a revision also raises `too_many_keys`, if a key that it adds finds no room
 
 ## Test
 
-In `AlertTrackerTest`, `soDoThoseOfALateRevision` and `aFullRuleSpeaksForALateKeyButNotForAnOldOne` fail without the fix. `lateKeysThatFitNeedNoSharedAlert` and `aLateRevisionDoesNotRaiseASharedAlertAgainThatHasEnded` are the controls.
+In `AlertTrackerTest`, `aLateRevisionsKeysBeyondTheLimitShareOneAlert` and `aFullRuleSpeaksForALateKeyButNotForAnOldOne` fail without the fix. `lateKeysThatFitNeedNoSharedAlert` and `aLateRevisionDoesNotRaiseASharedAlertAgainThatHasEnded` are the controls.
 On real processes, the tester's case gave no `too_many_keys` before the fix, and one after it, as it does without the pause. Each was run once, at a load of 70 to 120.
 
 ## Cost

@@ -21,7 +21,7 @@ A key that joins an ended incident needs no room. A rule remembers 202 ended inc
 
 ## Test
 
-`AlertTrackerTest.norForKeysWhoseOwnAlertsHaveEnded` and `twoFloodsThatFilledTheRuleAreBothRemembered` fail without the fix.
+`AlertTrackerTest.aLateRevisionRaisesNoSharedAlertForKeysWhoseOwnAlertsHaveEnded` and `twoFloodsThatFilledTheRuleAreBothRemembered` fail without the fix.
 [An independent tester](../runs/testing-the-second-fixes-for-tags-and-late-keys.md) confirmed both cases on real processes, but a new key among the ended ones can still get no alert of its own, and a third flood makes the rule forget the first.
 `aNewKeyAmongThemGetsItsOwnAlert` shows the first, and is marked as expected to fail. `conditionsIn` gives out the room before it is known which keys join an ended incident.
 

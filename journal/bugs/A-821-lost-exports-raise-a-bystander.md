@@ -21,7 +21,7 @@ On real processes a key with 4.5% fired the rule on 30% within 25 s of the resta
 
 ## Test
 
-`WholeNetworkTest.norIsItBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes`, which failed without the fix. So did `norAfterItAndTheCoordinatorHaveRestarted`. The two after that check that a real flood still fires at once, and the outage.
+`WholeNetworkTest.aSwitchIsNotBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes`, which failed without the fix. So did `aMissingSwitchIsNotBelievedToCarryNothingAfterItAndTheCoordinatorRestart`. The two after that check that a real flood still fires at once, and the outage.
 
 ## Cost
 

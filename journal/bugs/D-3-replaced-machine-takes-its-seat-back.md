@@ -18,7 +18,7 @@ Requiring an operator's order was considered and dropped, since a machine that r
 
 ## Test
 
-`MovedVoterIT.itKeepsItsSeatThoughItWakesLast` and two cases of `ScriptedFaultsTest` failed before, and pass.
+`MovedVoterIT.aMovedVoterKeepsItsSeatThoughItWakesLast` and two cases of `ScriptedFaultsTest` failed before, and pass.
 
 ## Cost
 

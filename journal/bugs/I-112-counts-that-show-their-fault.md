@@ -17,7 +17,7 @@ Counts that are all multiples of the rate ([S-203](S-203-scaled-counts-of-few-sa
 
 ## Test
 
-`MisleadingRecordsTest`, and `MiscountingExportersTest.aCountOfBytesThatMayHaveWrappedIsInTheBound` with `oneThatCannotHaveWrappedIsExact`. The cases that first showed it pass on real processes, as do their controls.
+`MisleadingRecordsTest`, and `MiscountingExportersTest.aCountOfBytesThatMayHaveWrappedIsInTheBound` with `aCountOfBytesThatCannotHaveWrappedIsExact`. The cases that first showed it pass on real processes, as do their controls.
 
 ## Cost
 

@@ -66,7 +66,7 @@ Demanding that the last batch came at least three quarters of a beat after the o
 
 ## Test
 
-In `ExportGapsTest`, `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, `norDoesItAtAnAgentThatCountsWholeSeconds` and `aQueueThatEmptiesSlowlyDoesNotAddToTheSamplesOfAnEpoch` fail without the fix.
+In `ExportGapsTest`, `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, `aSlowlyGrowingQueueDoesNotThinTheSamplesOfAnAgentThatCountsWholeSeconds` and `aQueueThatEmptiesSlowlyDoesNotAddToTheSamplesOfAnEpoch` fail without the fix.
 `aPauseWithinAnEpochIsNoChangeOfTheWay` and `anUptimeThatIsCoarseOrDriftsOrWrapsOrStandsStillCostsNoEpoch` are their controls, and so is `anUptimeThatIsStalerWhenTrafficFallsCostsNoEpoch`, which failed at first. The real pmacct was in revision 0 of 15 epochs of 15, at 10,000 packets a second and at 300.
 `aBatchThatSlipsOverACloseMakesNoEpochWrong` fails without the rule for a batch that slips.
 `batchesThatDriftOverACloseCostOnlyThatEpoch`, `aBatchThatComesJustBeforeACloseForOnceCostsOnlyItsTwoEpochs` and `aShortPauseDoesNotHideTheBatchThatSlipsAfterIt` fail without `BatchBeat`. `aBatchThatIsSmallBesideTheSamplingErrorCostsNoEpoch` and `aFloodThatEndsTheBatchesCostsNoEpoch` are their controls.

@@ -23,7 +23,7 @@ For a local capture, `LocalCapture` reads the buffer's real size from `/proc`, a
 - **The card was taken from `-i`.** It is now the one to which the capture's socket is bound, or every card for `any`. A rise of its drops spoils the epochs from 2 s before the last look, since drivers may count so late, and for 10 s seals wait those 2 s.
 
 A second reader found three faults in that. The wait lasted a minute, so one drop kept a switch out of twelve first answers, though it must be back within three epochs. The count was read only at seals, so a drop also cost the next epoch. It is now read every 100 ms.
-A third reader found that a card which dropped every half minute could then give wrong answers each time. One that drops again within a minute is now waited for until it has been sound for a minute, which costs its switch those first answers. `PipeGapsTest.soIsOneThatDropsEveryHalfMinute` failed before that.
+A third reader found that a card which dropped every half minute could then give wrong answers each time. One that drops again within a minute is now waited for until it has been sound for a minute, which costs its switch those first answers. `PipeGapsTest.aCardThatDropsEveryHalfMinuteIsGivenTimeToCount` failed before that.
 Drops at the card beneath a VLAN or bridge were not seen, and now are. And frames that leave were counted only every 100 ms, so the documented tcpdump was `missing` for good above some 400,000 a second. The looks now keep pace with them, down to every 10 ms.
 
 The kernel's own count was tried in four ways, on a tcpdump that had dropped 19,728 frames. `ss` and `/proc/net/packet` showed none of them, since a ring's drops are kept apart. `SIGUSR1` prints them, but to a terminal or a log that the switch cannot read.

@@ -17,7 +17,7 @@ The table has 4,096 places, so that a large chassis still fits.
 
 ## Test
 
-`ExportGapsTest.soTheyDoAfterTheMostOtherSamplersHaveBeenHeard` and `moreSamplersThanAreFollowedSpoilTheirEpochs` fail without the fix. It was not tried on real processes.
+`ExportGapsTest.samplesThatOnlyThePoolShowsToBeLostSpoilTheirEpochsAmongTheMostSamplers` and `moreSamplersThanAreFollowedSpoilTheirEpochs` fail without the fix. It was not tried on real processes.
 
 ## Cost
 

@@ -37,7 +37,7 @@ For flows, `FlowFieldsTest.fieldsThatAProbeDidNotReachAreUnknownButRefuseNoQuery
 With both real probes over IPFIX, the switch was then `missing` from the query on ports, and exact in all five epochs of one on addresses. With two segments, or pmacct's `snaplen: 1518`, it was exact on ports too. softflowd over NetFlow v9 was still wrong in all five.
 `overNetflowSoftflowdIsKnownByItsTemplate` fails without the rule for NetFlow v9. A first form of that rule missed the template that the documented `-A milli` gives, and the real probe was wrong in all five again.
 It is now `missing` from the query on ports in all five, and right by address. With two segments it is right on ports too.
-An independent tester then found that `-T vlan` and `-T ether` lengthen the template, and both were wrong in all five. `soItIsWithItsFieldsOfTheLinkLayer` fails without their layouts. The real probe is now `missing` in all five with either, and with `-T vlan` and two segments it is right.
+An independent tester then found that `-T vlan` and `-T ether` lengthen the template, and both were wrong in all five. `overNetflowSoftflowdIsKnownByItsTemplateWithFieldsOfTheLinkLayer` fails without their layouts. The real probe is now `missing` in all five with either, and with `-T vlan` and two segments it is right.
 
 ## Cost
 

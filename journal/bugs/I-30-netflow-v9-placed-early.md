@@ -30,7 +30,7 @@ IPFIX with absolute times and NetFlow v5 have neither error.
 ## Test
 
 In `NetflowClockTest`, four cases fail without the fix: a late export, a slow first datagram, a restart, and an uptime that drifts. Three are controls: an early export, a slow path with headers from all over the second, and a clock that is ahead.
-`alsoAfterItsClockWasSetBackByUnderASecond` fails without either change. `aRouterThatAlwaysExportsEarlyOverASlowPathIsPlacedRightly` is marked as expected to fail. It passed before the fix.
+`aRouterIsPlacedRightlyAfterItsClockWasSetBackByUnderASecond` fails without either change. `aRouterThatAlwaysExportsEarlyOverASlowPathIsPlacedRightly` is marked as expected to fail. It passed before the fix.
 The tester's case was run again on real processes. The late router, the early one and `softflowd -v 9` were each exact in 5 epochs of 5.
 
 ## Cost

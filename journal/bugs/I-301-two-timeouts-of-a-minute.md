@@ -27,7 +27,7 @@ Unless it gives the active timeout as its reason, a record of the same template 
 
 ## Test
 
-In `HeldFlowsTest`, `anExporterThatShowsThatItsTimeoutsAddUpToTooMuchIsMissing`, `soIsOneThatHasNotShownItYet` and `anIdleTimeoutThatOnlyTheRecordsShowIsAddedToo`.
+In `HeldFlowsTest`, `anExporterThatShowsThatItsTimeoutsAddUpToTooMuchIsMissing`, `anExporterWhoseTimeoutsAddUpToTooMuchIsMissingBeforeItHasShownIt` and `anIdleTimeoutThatOnlyTheRecordsShowIsAddedToo`.
 `aLatePacketIsNotTakenForAnActiveTimeoutThatCutsIdleFlows`, `itShowsNothingIfAPacketMayHaveEndedIt` and `withoutAReasonAnotherFlowMustHaveIdledForLonger` fail without `IdleCuts`.
 On real processes the first case is now `missing`, and its control is right with the line.
 

@@ -16,7 +16,7 @@ Any two later streams made a silent one be forgotten.
 
 ## Test
 
-`StatedStreamsTest.norByASecondExportOfThatOne`. The first case passes on real processes.
+`StatedStreamsTest.aDeadLineCardIsNotReplacedByASecondExportOfOneThatWorkedBesideIt`. The first case passes on real processes.
 
 ## Cost
 

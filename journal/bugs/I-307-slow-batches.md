@@ -17,7 +17,7 @@ With batches of over 2.5 s, some epochs have no other samples. Such a switch was
 
 ## Test
 
-`SflowBatchesTest.soIsEachOneOfAnAgentThatHoldsSamplesForSeconds` covers periods of 1.5 to 5 s from the first epoch on. `countersBetweenTheBatchesSealNoEpochEarly` adds polling.
+`SflowBatchesTest.eachBatchOfAnAgentThatHoldsSamplesForSecondsIsInTheBounds` covers periods of 1.5 to 5 s from the first epoch on. `countersBetweenTheBatchesSealNoEpochEarly` adds polling.
 
 ## Cost
 

@@ -32,9 +32,9 @@ In `ExportedCountsTest`, `anInterfaceDoesNotTakeTheRateOfAnother` and `aMonitorT
 The tester's two cases were run again on real processes. Each was wrong in 5 epochs of 5 before the fix, and `missing` in all after it. With a rate stated for port 2, all 5 were right.
 softflowd (v9) and pmacct (v9, IPFIX) at 1 in 4, without `sampling_rate`, had no record of unknown rate, before or after. They were `missing` in both runs, since they did not repeat their options in time.
 
-`aPromiseDoesNotOutliveTheRateThatTheRouterStates` fails with the first form. It replaces a test that required the promise to win, and `itTakesThatRateIfItIsAlsoThePromisedOne` is its control.
+`aPromiseDoesNotOutliveTheRateThatTheRouterStates` fails with the first form. It replaces a test that required the promise to win, and `anInterfaceTakesTheRateOfAnotherIfThatIsAlsoThePromisedOne` is its control.
 On real processes, that tester's four scripted routers had each been wrong in 5 epochs of 5, and are now `missing` from all. One whose rate stayed as promised was right in all 7.
-`norDoesItWhereTemplatesNameSamplers` covers an undescribed sampler, for which it fails without the rule, and records that name none. On real processes that router had been wrong in 4 epochs of 4, and is now `missing` from 8 of 8. With a setting that agreed, it was right in all 8.
+`aPromiseDoesNotOutliveTheStatedRateWhereTemplatesNameSamplers` covers an undescribed sampler, for which it fails without the rule, and records that name none. On real processes that router had been wrong in 4 epochs of 4, and is now `missing` from 8 of 8. With a setting that agreed, it was right in all 8.
 [An independent tester of the final code](../runs/testing-the-final-code.md) reran the router with an undescribed sampler, and it was `missing` and never wrong.
 
 ## Cost

@@ -19,7 +19,7 @@ All streams from one address share this, whatever their source port and domain, 
 
 ## Test
 
-In `FlowsFromEgressTest`, `anEdgePortThatIsSeenOnlyLeavingSpoilsItsEpochs` and `aMonitorThatHasLeftTheIngressIsMissed` fail without the fix. The controls are transit, a router's several streams, and a burst from a quiet port. `itIsMissedAtOnce` is marked as expected to fail.
+In `FlowsFromEgressTest`, `anEdgePortThatIsSeenOnlyLeavingSpoilsItsEpochs` and `aMonitorThatHasLeftTheIngressIsMissed` fail without the fix. The controls are transit, a router's several streams, and a burst from a quiet port. `aMonitorThatMovesToTheEgressIsMissedAtOnce` is marked as expected to fail.
 On real processes, the tester's router was wrong in 5 epochs of 5 before the fix, and `missing` from all 5 after it. With monitors on both sides, or on ingress only, it was right in all 5. The machine's load was about 80.
 
 [An independent tester](../runs/testing-the-fixes-for-edges-and-tags.md) confirmed the fix with several streams and restarts and found no wrong answer, but a healthy router also loses the open epochs when a port has given over 1,000 records from egress, is quiet for a minute, and then gives another.
@@ -32,5 +32,5 @@ It stays `missing` if it names a listed port as the input only on egress, or exp
 ## How it was closed
 
 `IngressMonitors` now matches records by port, family and the seconds that they span, and judges when an epoch is finalized and all its records have come ([Facts about a router](../router-facts.md)).
-`FlowsFromEgressTest.itIsMissedAtOnce` passes unchanged, and `VendorRecordsTest.ipv6ThatIsSeenOnlyLeavingIsNotCoveredByAMonitorOfIpv4` covers the families.
+`FlowsFromEgressTest.aMonitorThatMovesToTheEgressIsMissedAtOnce` passes unchanged, and `VendorRecordsTest.ipv6ThatIsSeenOnlyLeavingIsNotCoveredByAMonitorOfIpv4` covers the families.
 Without sampling, a removal shows to within 250 ms. Otherwise the match is by whole seconds, so up to a second before a monitor is added, or a pause of under two, can go unseen. `FlowExportLimitsTest` has the two limits.

@@ -27,9 +27,9 @@ In `CookedFramesTest`, `tagsThatWereLeftInThePayloadAreSkipped` and `samplesWith
 On real processes, tcpdump with 802.1ad, tcpdump with two 802.1Q tags, and pmacct were each wrong in 5 epochs of 5 before the fix. After it both captures were right in all 5, and pmacct was `missing`. One tag on `any`, two on a named card, and pmacct on a named card were right in all 5. The machine's load was about 80.
 
 [An independent tester](../runs/testing-the-fixes-for-edges-and-tags.md) confirmed these cases, but the first form of the fix, which did not use the original length, misread some untagged IPv6 packets of 24 to 28 kB that were right before, and every packet to certain addresses under an inner tag of priority 2.
-`norIsTheFlowLabelOfAHugePacketFromAnOrdinarySource` and `aTagIsSkippedWhateverTheDestination` fail with that form.
+`theFlowLabelOfAHugePacketFromAnOrdinarySourceIsNotTakenForATag` and `aTagIsSkippedWhateverTheDestination` fail with that form.
 [Another](../runs/testing-the-second-fixes-for-tags-and-late-keys.md) found both right with the second form, which however misreads IPv6 under an inner tag of priority 3 if the frame was truncated before the capture.
-`orIfAMirrorPortTruncatedTheFrame` fails with that form.
+`aTagIsSkippedInAFrameThatAMirrorPortTruncated` fails with that form.
 [A third](../runs/testing-the-last-fix-for-tags.md) found all these cases right with the last form, which however misreads rare untagged packets of 2,048 bytes (IPv4) or 24 to 28 kB (IPv6) if the frame was truncated before the capture, a regression against `bbafaf82`.
 `aTruncatedPacketThatLooksLikeATagHasNone` shows that, and is marked as expected to fail. Where neither reading fills the frame, the IP header is taken for a tag.
 

@@ -29,9 +29,9 @@ A switch whose file has been deleted, or that listens on another address, starts
 ## Test
 
 `ExportGapsTest.aDomainThatHasFallenSilentIsNotTakenToBeIdle` and `aSilentDomainIsNamedUntilItIsBack` failed before the fix. On real processes the switch stayed `missing` for all 80 s.
-`norIsItAfterTheSwitchHasRestarted` had 5,000 of 50,000 bytes in complete epochs, and passes now. A real switch that was killed and started again while a card was silent stayed `missing`. `aDomainThatWasNeverHeardIsWaitedForIfTheStreamsAreStated` covers the setting, and `andAlsoIfTheyAreNot` is marked as expected to fail.
+`aSilentDomainIsNotTakenToBeIdleAfterTheSwitchHasRestarted` had 5,000 of 50,000 bytes in complete epochs, and passes now. A real switch that was killed and started again while a card was silent stayed `missing`. `aDomainThatWasNeverHeardIsWaitedForIfTheStreamsAreStated` covers the setting, and `andAlsoIfTheyAreNot` is marked as expected to fail.
 `aRememberedStreamMustShowItsTimeoutAgain`, `aRememberedSamplerIsNotCalledExact` and `aProbeThatRestartsDoesNotTakeThePlaceOfADeadOneToo` failed before the second reader's fixes, and two more tests are their controls.
-`norByASwitchThatMayWriteNowhere` and `norByOneWhoseFileCouldNotBeBroughtUpToDate` failed before the last fix. `suchASwitchContributesIfItsStreamsAreStated` and `orAsSoonAsItMayWrite` show the ways back.
+`aSilentDomainIsNotTakenToBeIdleByASwitchThatMayWriteNowhere` and `aSilentDomainIsNotTakenToBeIdleByASwitchWhoseFileCouldNotBeUpdated` failed before the last fix. `aSwitchThatMayWriteNowhereContributesIfItsStreamsAreStated` and `aSwitchThatMayWriteNowhereContributesAsSoonAsItMayWrite` show the ways back.
 A real switch whose state directory did not exist was `missing`, named the file in `/v1/devices`, and contributed again as soon as the directory was made.
 
 ## Cost

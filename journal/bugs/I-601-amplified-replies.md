@@ -16,7 +16,7 @@ More bytes than a tunnel adds refute it too. The line covers only records whose 
 
 ## Test
 
-`MisleadingRecordsTest.theLineOnOutCountsCoversOnlyThoseThatAreLikeTheFlows` and `ExportSurveyTest.soDoOutCountsUnlessTheyAreReplies`.
+`MisleadingRecordsTest.theLineOnOutCountsCoversOnlyThoseThatAreLikeTheFlows` and `ExportSurveyTest.outCountsNeedALineOrAChangeUnlessTheyAreReplies`.
 
 ## Cost
 

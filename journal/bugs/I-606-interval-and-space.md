@@ -19,7 +19,7 @@ For a router with 2.5 million packets an epoch and a threshold of 1 million, tha
 
 ## Test
 
-`MiscountingExportersTest.norDoesOneThatNamesNoAlgorithm`, with and without the line.
+`MiscountingExportersTest.aSamplerThatNamesNoAlgorithmHidesNoKey`, with and without the line.
 
 ## Cost
 

@@ -17,7 +17,7 @@ The rerun lost three other epochs: one empty turn of the timer doubles the gap, 
 
 ## Test
 
-`SflowHoldUpsTest.aQuietSecondIsNotJudgedByThePaceOfAFloodThatHasEnded` and `norIsItAStallForAMillisecondsJitter`.
+`SflowHoldUpsTest.aQuietSecondIsNotJudgedByThePaceOfAFloodThatHasEnded` and `aQuietSecondIsNoStallForAMillisecondsJitter`.
 
 ## Cost
 

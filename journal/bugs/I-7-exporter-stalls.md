@@ -40,7 +40,7 @@ On real processes, both cases were `missing` in the epochs of the stall. So was 
 A pause of 7 s that ended about 2 s after an export was due is at the limit of what shows. With softflowd's default buffer it was caught in one of two runs, and the other gave two wrong answers. With the documented buffer such pauses lost nothing.
 `lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
 With 15 samples a second, the epoch was complete in 12 of 20 runs, with 49 to 72% of its samples. `aPauseOfAnAgentWithFifteenSamplesASecondSpoilsItsEpochsOrIsInTheirBounds` now holds both epochs to their bounds in all 20.
-`suchAnAgentIsInEveryEpochAndLosesNothingWhileItIsHealthy` and `trafficThatComesInRegularBurstsIsInEveryEpochAndLosesNothing` are its controls.
+`aHealthyAgentWithFifteenSamplesASecondIsInEveryEpochAndLosesNothing` and `trafficThatComesInRegularBurstsIsInEveryEpochAndLosesNothing` are its controls.
 
 ## Cost
 

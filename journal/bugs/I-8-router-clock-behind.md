@@ -21,7 +21,7 @@ The listener compares the wall clock with the monotonic one, and a step of over 
 At first only a second was allowed either way, which kept out a sound router whose datagrams took 2 s to arrive (`datagramsThatTakeTwoSecondsToArriveAreInEveryEpoch`).
 Allowing more brought the bug back under `trust_silence`, where no epoch waits for the headers: with a clock 3 s behind, a complete epoch had 500 of 800,500 bytes. A stricter limit there still let a clock that was 1.9 s behind pass.
 On real processes the switch was `missing`, and counted `exporter_clock_wrong`.
-Now every epoch waits for the headers, with that setting too ([I-3](I-3-stalled-writer-read-as-idle.md)). `aSlowClockDoesNotHideALongFlowWhereSilenceIsTrusted` and `norDoesAClockThatIsOnlyALittleSlow` cover the two cases, and the second failed until then.
+Now every epoch waits for the headers, with that setting too ([I-3](I-3-stalled-writer-read-as-idle.md)). `aSlowClockDoesNotHideALongFlowWhereSilenceIsTrusted` and `aSlightlySlowClockSpoilsNoCompleteEpochWhereSilenceIsTrusted` cover the two cases, and the second failed until then.
 
 ## Cost
 

@@ -19,7 +19,7 @@ None was tried. Allowing a later scan would also excuse a real stall of that len
 
 ## Test
 
-`HeldFlowsTest.norIsOneThatWaitedLongerForItsScan` is marked, and `theFirstLongFlowAfterARebootIsNoSignOfAStall` is its control. The second form has no test.
+`HeldFlowsTest.theFirstLongFlowAfterARebootIsNoSignOfAStallThoughItWaitedLongerForItsScan` is marked, and `theFirstLongFlowAfterARebootIsNoSignOfAStall` is its control. The second form has no test.
 
 ## Cost
 

@@ -16,7 +16,7 @@ None was tried. Taking the stated timeout for its length would be wrong wherever
 
 ## Test
 
-`HeldFlowsTest.itCostsNoLaterEpochIfThatOneWasNotHeard` is marked, and `aRecordWithARepeatedStartBeginsWhereItsLastOneEnded` is its control.
+`HeldFlowsTest.aRecordWithARepeatedStartCostsNoLaterEpochIfItsLastOneWasNotHeard` is marked, and `aRecordWithARepeatedStartBeginsWhereItsLastOneEnded` is its control.
 
 ## Cost
 

@@ -52,10 +52,10 @@ The first three of those fixes have since been replaced by [one fact in the log]
 `OutagesTest.aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute` failed before, and passes. So do its cases for six minutes, and for a report that is 29 s late. `UnfinishedEpochsTest` has the window's rules.
 
 `aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled` and `aLateReportThatIsSplitBetweenTwoHomesIsRevised` fail without the last two fixes, and pass. `ReportFilesTest` has damaged files and a disk without room.
-`SavedReportsTest` and `OutagesTest.alsoIfTheHolderReturnsWithAWrongClock` cover the second reader's findings, and [the review](../runs/review-of-saved-reports.md) has the runs with disk faults.
+`SavedReportsTest` and `OutagesTest.aLateReportIsRevisedThoughADeadSwitchsHolderReturnsWithAWrongClock` cover the second reader's findings, and [the review](../runs/review-of-saved-reports.md) has the runs with disk faults.
 Without any excuse, 2 of the simulation's first 300 seeds failed, 46 and 241, and none does now.
 
-`norIfTheyAllLosePowerInThatMoment` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
+`aLateReportIsRevisedThoughAContributorAndItsHoldersLosePowerAtTheFirstAnswer` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
 In seed 165 of `FULL_LINKS` an outage splits most of the fleet's reports of one epoch. They were never joined before, and now take over 12 s to cross the links.
 
 On real processes, `lab chaos --seed 7303 --live --workload wide,switches=9,load=0.1 --queries 150 --kinds kill-all --faults 2` had lost three epochs of the busiest switch, and one of all exporters.
@@ -101,7 +101,7 @@ In the simulation the copy is there before the answer. In a large fleet it may b
 Both objections to the first design above came from tying the write to the wait and to a sync. A killed process loses nothing that the kernel has, so no sync is needed against a kill.
 Now each aggregator appends an epoch's frames to a file as soon as a merge begins without a switch that is in service (`SavedReports.saveAhead`). The file is synced when the log can spare the disk, as before, or deleted unsynced if the answers turn out whole.
 
-- `norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer` now passes, also where the late switch is known to be silent and the answer comes at once.
+- `aLateReportIsRevisedThoughAContributorAndItsHoldersAreKilledAtTheFirstAnswer` now passes, also where the late switch is known to be silent and the answer comes at once.
 - Nothing waits for the write. It only has a head start, of the merge and the log's own sync. In the simulation it takes 3 ms, which is an assumption. No real process was killed in that moment.
 - **A loss of power in that moment still loses the revision,** and has the marked test.
 - **So does a kill, if an aggregator's own share is 4 MB or more.** Copying more would hold up the report thread during the merge.
@@ -114,7 +114,7 @@ Copying lazily held frames sooner, when a switch falls silent, was weighed. It g
 The second design is now built, so a late report needs no earlier one. If the aggregators hold a switch that an answer lacks, but not all that it has, they wait until no report has come for 5 s. Then they merge the late switches alone, and add them to the published answer (`AnswerExtension`) or to a window's pane.
 That covers a loss of power, large epochs, slow or lost disks, revoked certificates and a holder that is away. An evicted epoch now takes frames again, so it covers a shortage of memory too.
 
-`LostReportsTest` destroys a contributor and every disk of reports, under seven kinds of query, and holds each revision to exact counts. `norIfTheyAllLosePowerInThatMoment` passes.
+`LostReportsTest` destroys a contributor and every disk of reports, under seven kinds of query, and holds each revision to exact counts. `aLateReportIsRevisedThoughAContributorAndItsHoldersLosePowerAtTheFirstAnswer` passes.
 
 **What remains cannot be fixed.**
 

@@ -40,7 +40,7 @@ They have no sample at all with the chances 0.43 and 0.32, and the switch then s
 `InsideEnvelopeTest.aFloodOfSmallPacketsThatAddsFewBytesIsAnsweredAsAsked`, whose query is now refused, and `aFloodOfSmallPacketsThatFillsTheEnvelopeIsAnsweredAsAsked`, whose queries are admitted, fail without the fix and pass with it.
 So does `CrowdedSwitchTest.theOneOnItsWayOutOfItsEnvelopeGivesWayFirst`. The study now shows no sum degraded inside its envelope. `SurgeInsideEnvelopeTest` fails unless absolute thresholds give up that accuracy.
 `NamesTest.aListIsAssessedAgainIfAQueryThatUsesItGotInFirst`, the case after it, and `PendingChangesTest.aListAndAQueryThatWereAssessedTogetherDoNotTakeTheSameRoom` fail without the claim.
-`InsideEnvelopeTest.aRouterThatBeginsToSampleDegradesNothing` and `norDoesOneThatBeginsToLoseSamples` are marked as expected to fail. A growing fleet has no test.
+`InsideEnvelopeTest.aRouterThatBeginsToSampleDegradesNothing` and `aRouterThatBeginsToLoseSamplesDegradesNothing` are marked as expected to fail. A growing fleet has no test.
 
 ## Cost
 

@@ -19,7 +19,7 @@ With the default limit that happens only when the disk is about to fill, so the 
 
 ## Test
 
-`RetentionTest.aYoungClusterKeepsItsLimitToo` and `soDoesOneWhoseAnswersHaveGrownFortyfold` fail without the fix.
+`RetentionTest.aYoungClusterKeepsItsLimitToo` and `aClusterWhoseAnswersHaveGrownFortyfoldKeepsItsLimit` fail without the fix.
 The first case was run again, with [K-1](K-1-keys-and-answers-expire-early.md)'s limit on spare keys switched off, at a load of 35 to 90. The oldest answers went from the twelfth minute on, and every epoch that was sampled had its answers through all 21 minutes.
 Up to 572 MB were in use, since the log and its snapshots hold on to dropped files. So a disk that small still has little to spare.
 

@@ -18,7 +18,7 @@ This cause was found in the simulation, and the run on starved cores was not rep
 
 ## Test
 
-`OutagesTest.norDoElectionsPutItOff` stalls all coordinators every 1.9 s. Without the fix, the outage's epochs stay unpublished.
+`OutagesTest.aBacklogIsAnsweredThoughElectionsKeepComing` stalls all coordinators every 1.9 s. Without the fix, the outage's epochs stay unpublished.
 
 ## Cost
 

@@ -29,7 +29,7 @@ If the switches are split in halves, the half that agrees with the proven time c
 
 `WrongClocksTest.votersThatAllStartFastPublishNothingBeforeTheyHearMostSwitches` has no switch or a fast one, 20 s or ten minutes, and a kill or a power cut. It replaces the test that was expected to fail.
 `halfOfTheSwitchesVouchForNoFastVoters` has the tie, and two tests beside it have right clocks. `WrongClocksIT.withoutSwitchesARestartGoesOnAndAPowerCutWaits` runs real processes.
-`evenIfTheirFirstSwitchIsFast` has the upgrade, and `WrongClocksIT.aNewClusterWaitsForMostOfTheOldOnesSwitchesOrTheirRetirement` the forced start and the restore.
+`fastVotersWaitAfterAnUpgradeEvenIfTheirFirstSwitchIsFast` has the upgrade, and `WrongClocksIT.aNewClusterWaitsForMostOfTheOldOnesSwitchesOrTheirRetirement` the forced start and the restore.
 
 ## Cost
 

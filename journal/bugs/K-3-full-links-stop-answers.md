@@ -59,7 +59,7 @@ None of 400 freezes, in 40 seeds, now takes over 2.9 s. Those take 11 minutes of
 `aLeaderThatFreezesOnPacedLinksIsNotWaitedForWhileFirstAnswersAreDue` still freezes the leader 130 ms after the cutoff, which is now at 1,340 ms and not 1,700. It also checks that an answer is then due.
 
 On paced links that keep up, and in the first epoch on overfull ones, the cutoff is 1,570 ms as before. There such a freeze can still be late.
-In that first epoch it was in four seeds of eight, by 10 to 70 ms, if it came in the merge's last 100 ms. `FrozenLeaderTest.norDoesOneInTheFirstEpochOnSuchLinks` is marked as expected to fail. Paced links that keep up were not tried.
+In that first epoch it was in four seeds of eight, by 10 to 70 ms, if it came in the merge's last 100 ms. `FrozenLeaderTest.aLeaderThatFreezesInTheFirstEpochOnPacedLinksCostsNoDeadline` is marked as expected to fail. Paced links that keep up were not tried.
 
 ## With the standing merge and one change for a pause
 

@@ -16,4 +16,4 @@ None has been tried. A 422 would keep the promise, and break programs that ask f
 
 ## Test
 
-`TinyDeltaTest.oneThatItCannotIsRefused` is marked as expected to fail.
+`TinyDeltaTest.aDeltaThatTheSecretCannotSupportIsRefused` is marked as expected to fail.

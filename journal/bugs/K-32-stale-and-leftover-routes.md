@@ -18,7 +18,7 @@ The watcher tries until the speaker has replied or ended.
 
 ## Test
 
-`WebhookClientTest.noRouteIsLeftWithAProcessThatHasNotJustReplied` and `KilledMitigationIT.soTheyAreOnceASpeakerThatWasPausedMeanwhileGoesOn`. Both cases were run again on real processes, and passed.
+`WebhookClientTest.noRouteIsLeftWithAProcessThatHasNotJustReplied` and `KilledMitigationIT.aKilledMitigationsRoutesAreWithdrawnOnceAPausedSpeakerGoesOn`. Both cases were run again on real processes, and passed.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A backlog was merged three epochs at a time, however small they were, so the pro
 
 ## Test
 
-`OutagesTest.soAreThoseOfAnHours` failed, and passes. `soAreThoseOfAnHoursOnOneSlowProcessor` is marked as expected to fail.
+`OutagesTest.theEpochsOfAnHoursOutageArePublishedWithin13Seconds` failed, and passes. `theEpochsOfAnHoursOutageArePublishedWithin13SecondsOnOneSlowProcessor` is marked as expected to fail.
 
 ## Cost
 

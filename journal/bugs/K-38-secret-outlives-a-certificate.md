@@ -17,7 +17,7 @@ Watching connections at the moment of expiry would miss a holder who hangs up ju
 
 ## Test
 
-`SecretRotationTest.anExpiryIsOneExposureOnceItsTimeHasCome` and `LinksTest.soDoesAnExpiry`.
+`SecretRotationTest.anExpiryIsOneExposureOnceItsTimeHasCome` and `LinksTest.aCertificatesExpiryEndsAnOpenConnection`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Such an answer has `left_out`. `RevisionFollower` counts those switches as havin
 
 ## Test
 
-`LostAlertsTest.norDoesOneThatIsLeftOutBecauseItHasNoMoreSamples` and `ExclusionsTest`. The case was run again on real processes, and passed.
+`LostAlertsTest.aSwitchThatIsLeftOutBecauseItHasNoMoreSamplesKeepsNoAlert` and `ExclusionsTest`. The case was run again on real processes, and passed.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Only one that no answer has listed since the gap is held back.
 
 ## Test
 
-`AlertDeliveryTest.butItGetsOneAsSoonAsItsKeyIsListedAgain`. The case was run again on real processes, and passed.
+`AlertDeliveryTest.anOldAlertGetsANewLeaseAsSoonAsItsKeyIsListedAgain`. The case was run again on real processes, and passed.
 
 ## Cost
 

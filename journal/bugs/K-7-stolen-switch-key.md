@@ -32,7 +32,7 @@ for those a revision would have to name the runs that the answer before it used,
 
 ## Test
 
-`SecondReportTest`, `RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` and `SecondReportTest.norDoesASecondReportAfterThatRestart` show what remains, and are expected to fail.
+`SecondReportTest`, `RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` and `SecondReportTest.aSecondReportAfterARestartOfTheFirstHomeKeepsNoLateSwitchOut` show what remains, and are expected to fail.
 `StolenKeyIT` still passes, but no attack with frames sent ahead was run on real processes.
 
 ## Cost
@@ -43,7 +43,7 @@ A spare copy is 8 bytes longer. A revision that improves nothing is repeated, on
 
 The log need not record which run an answer used. A second report can keep late switches out in one way only: by not counting for a query whose answer already has that switch.
 Each holder can see that by itself, from the seal and the log. So a revision's participant sets such a report aside and fails the merge, and the next merge gives the switch to another holder (`Merge.secondReports`).
-That works after restarts and against any number of keys, and the turns among homes are gone. `SecondReportTest.norDoesASecondReportAfterThatRestart` passes unchanged.
+That works after restarts and against any number of keys, and the turns among homes are gone. `SecondReportTest.aSecondReportAfterARestartOfTheFirstHomeKeepsNoLateSwitchOut` passes unchanged.
 
 ## Envelopes
 

@@ -26,8 +26,8 @@ Checking the files again just before Ratis started left a moment in which an err
 
 `CombinedFaultsIT.openSegmentsThatCannotBeOpenedForAWhileAreKept` and `LogDiskTest.anOpenSegmentThatCannotBeReadForAWhileLosesNothing` failed before the fix, and pass.
 `RecoveryIT.theWholeClusterStartsFromTornTails` and the tests of L-6 still pass.
-`soAreThoseWhoseSizeCannotBeRead` lost every acknowledged write before the second check was added, and passes.
-`soAreThoseWhoseErrorBeginsJustAsRatisReadsThem` and `andThoseThatAlsoHaveATornTail` hold Ratis up as it takes its lock, and begin the error then, so they hit the moment every time. Both lost acknowledged writes before the second names were added, and pass.
+`openSegmentsWhoseSizeCannotBeReadForAWhileAreKept` lost every acknowledged write before the second check was added, and passes.
+`anOpenSegmentWhoseErrorBeginsJustAsRatisReadsItIsKept` and `anOpenSegmentWithATornTailIsKeptThoughAnErrorBeginsAsRatisReadsIt` hold Ratis up as it takes its lock, and begin the error then, so they hit the moment every time. Both lost acknowledged writes before the second names were added, and pass.
 A second reader found that a coordinator could then never start again on a file system without hard links. `aFileSystemWithoutHardLinksStartsAgain` failed until copies took their place there.
 
 ## Cost

@@ -53,11 +53,11 @@ That changes the API, and was not tried.
 `whatNamesNoEpochIsSavedBeforeAnyOtherClockIsHeard` is the healthy case. `aRestoreNamesNoFirstEpochButTheRealOne` is marked, and shows what remains.
 The API can no longer save a query or a list under an unconfirmed start, but an old log can hold one. The tests of those now save them before the start, or straight to the log.
 
-The tie and the two idle starts have `StartConfirmationTest.aFastClockDoesNotWinATieWithOneSwitch`, and `soDoesOneThatWasForcedByAFastClockWithNoQueryStanding` and `oldSecretsGoAfterAForcedStartThatCameBeforeTheFirstQuery` in `SavedStateFaultsTest`. Each failed before its fix.
+The tie and the two idle starts have `StartConfirmationTest.aFastClockDoesNotWinATieWithOneSwitch`, and `aClusterThatWasForcedByAFastClockWithNoQueryStandingBeginsItsQueriesInTime` and `oldSecretsGoAfterAForcedStartThatCameBeforeTheFirstQuery` in `SavedStateFaultsTest`. Each failed before its fix.
 `StartConfirmationTest.changesWaitOnlyWhileTheirEpochsWouldBeFarAhead` and the test on real processes below have the 503.
 
 `aBackupThatIsRestoredByAFastClockBeginsInTime` and the four tests after it have what is brought forward, with `AlertsTest.aRuleThatIsRestoredByAFastClockFiresOnceThatIsPutRight`,
-and `HistoriesIT.aBackupThatASoleFastClockRestoredIsAnsweredOnceThatIsPutRight` on real processes. Each failed before its fix. So did `StaleAnswersTest.soIsOneThatMissedAnEnrolmentAfterAFastStartHadStampedAnother`. `aRightClockMovesNothing` is the healthy case.
+and `HistoriesIT.aBackupThatASoleFastClockRestoredIsAnsweredOnceThatIsPutRight` on real processes. Each failed before its fix. So did `StaleAnswersTest.anAnswerThatMissedAnEnrolmentIsRefusedAfterAFastStartHadStampedAnother`. `aRightClockMovesNothing` is the healthy case.
 
 `StartConfirmationTest.aFastClockDropsNoAnswerAndClosesNoEpochThatIsStillToCome`, and `HistoriesIT.asTheyDoAfterAFastOne` in `system-tests`, on real processes. The latter waited in vain for an answer before the fix, and passes.
 

@@ -47,4 +47,4 @@ A machine that is suspended to a snapshot and resumed counts as restarted, and s
 ## How it was closed
 
 It was wrong that only the hypervisor can tell: a machine that is put back has lost monotonic time. With [fixed seats](../recovery-with-seats.md), every message carries that time, and a peer ends a run that has lost 500 ms.
-`RestoredMachineIT.soDoesOneThatOnlyItsMonotonicClockGivesAway` fails without that check. A frozen process whose clock is set back stands for the machine; no real hypervisor was tried.
+`RestoredMachineIT.aRestoredMachineThatOnlyItsMonotonicClockGivesAwayRecoversBeforeItVotes` fails without that check. A frozen process whose clock is set back stands for the machine; no real hypervisor was tried.

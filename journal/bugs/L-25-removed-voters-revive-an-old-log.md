@@ -69,7 +69,7 @@ There is one more file, which is synced when a disk first catches up and when a 
 ## How it was closed
 
 With [fixed seats](../recovery-with-seats.md), the nearest thing to a removed voter is a replaced machine. With it, an old disk and an empty one, the roll call fails if any of the three machines remembers the replacement or a later commit. If all three have rebooted, every disk that answers is older or empty, and they go on. The disk that knows better keeps its log.
-`FixedSeatsIT.anOldDiskAnEmptyOneAndAReplacedMachineDoNotReviveTheirLog` and `unlessAllThreeHaveRebootedAndThenBothLogsAreKept` show both.
+`FixedSeatsIT.anOldDiskAnEmptyOneAndAReplacedMachineDoNotReviveTheirLog` and `bothLogsAreKeptIfThreeRebootedMachinesReviveTheirOldOne` show both.
 
 ## Switches as witnesses
 
@@ -93,7 +93,7 @@ A cluster that loses a disk in a power cut now waits for one switch.
 
 A model that tested the fix showed on real processes that an old log which saves as many entries as it lost, such as changes of destinations, overtook the receipts, since they were compared by index (T-702).
 Terms would not tell either, since both histories begin the same next term. So a receipt now carries the claim of the log's `Trail`, by which coordinators already tell that their logs have parted.
-A switch keeps a receipt that the log contradicts. `HistoriesIT.soDoSwitchesThatBootAfterTheRollCall` has the old log save 100 changes first.
+A switch keeps a receipt that the log contradicts. `HistoriesIT.switchesThatBootAfterTheRollCallKeepOldDisksFromGoingOn` has the old log save 100 changes first.
 
 ## What remains
 

@@ -41,4 +41,4 @@ Behind a proxy or a NAT that changes the callers' ports, or with the setting off
 
 ## How it was closed
 
-With [fixed seats](../recovery-with-seats.md), crash records are gone, and a FIN means nothing. Each node keeps its own mark in memory. `ProxyIT.norIsThatOfOneWhichKeepsPorts` passes with default settings.
+With [fixed seats](../recovery-with-seats.md), crash records are gone, and a FIN means nothing. Each node keeps its own mark in memory. `ProxyIT.theEndOfAProxyThatKeepsPortsIsNotTakenForACrash` passes with default settings.

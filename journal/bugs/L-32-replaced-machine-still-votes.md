@@ -39,7 +39,7 @@ The same tester found [L-40](L-40-new-history-at-a-replaced-address.md), which t
 
 ## Test
 
-`MovedVoterIT.itsOldMachineMakesNoMajority`. `addressesAtWhichNobodyIsCostNoVoter` has the mistyped address. `evenWithAVoterThatMissedTheMove` is marked as expected to fail.
+`MovedVoterIT.itsOldMachineMakesNoMajority`. `addressesAtWhichNobodyIsCostNoVoter` has the mistyped address. `anOldMachineMakesNoMajorityWithAVoterThatMissedTheMove` is marked as expected to fail.
 `ReplacedMachineTest` has a marked test for each of the other two cases, and the one that the attempt broke.
 
 The first marked test once passed by chance: the frozen voter had heard of the move, which a poll left in its socket can tell it. The test now lets those connections end first.
@@ -56,4 +56,4 @@ The log has one more kind of message. To force a start at a replaced address, fi
 
 ## How it was closed
 
-With [fixed seats](../recovery-with-seats.md), addresses no longer tell machines apart. The new machine takes a higher run, which a member of every majority has synced before it is admitted. The old one's messages are then refused. `MovedVoterIT.evenWithAVoterThatMissedTheMove` passes.
+With [fixed seats](../recovery-with-seats.md), addresses no longer tell machines apart. The new machine takes a higher run, which a member of every majority has synced before it is admitted. The old one's messages are then refused. `MovedVoterIT.anOldMachineMakesNoMajorityWithAVoterThatMissedTheMove` passes.

@@ -16,7 +16,7 @@ They now apply from edition 4.
 
 ## Test
 
-`SavedStateFaultsTest.soDoesOneThatUndidAnEnrolment` fails without the fix.
+`SavedStateFaultsTest.aRestoreThatUndidAnEnrolmentInAnEarlierReleasesLogKeepsItsOutcome` fails without the fix.
 
 ## Cost
 

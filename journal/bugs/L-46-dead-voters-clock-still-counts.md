@@ -33,7 +33,7 @@ A dead voter's clock still counts in two ways, which have no test. Its heartbeat
 
 ## Test
 
-In `OutagesTest`, `aDeadVotersFastClockDoesNotHelpAnotherToMoveTheTime`, `norDoesASlowOne` and `norForAMomentAfterTheRightOneStoodStill` fail without the fix, and pass with it.
+In `OutagesTest`, `aDeadVotersFastClockDoesNotHelpAnotherToMoveTheTime`, `aDeadVotersSlowClockDoesNotHelpAnotherToMoveTheTime` and `aDeadVotersFastClockNeverMovesTheTimeAfterTheRightVoterStoodStill` fail without the fix, and pass with it.
 `aDeadVotersRightClockStillOutvotesAWrongOneWithNoSwitchToAsk` passes either way. `twoFastVotersThatBothRunDoNotMoveTheTime` is marked, and shows what remains.
 
 The tester's case was run again on real processes, once each, on a busy machine. Before the fix the latest answer was 118 epochs ahead. With it, and the second clock fast for over two minutes, every epoch had both switches, and new queries began within 6 s.

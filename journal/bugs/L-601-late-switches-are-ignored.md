@@ -17,4 +17,4 @@ A roll call also compares indexes, since such a log has meanwhile reached a late
 
 ## Test and cost
 
-`HistoriesIT.soDoSwitchesThatBootAfterTheRollCall`. It costs nothing once the time is proven.
+`HistoriesIT.switchesThatBootAfterTheRollCallKeepOldDisksFromGoingOn`. It costs nothing once the time is proven.

@@ -20,6 +20,6 @@ If both logs began a term with the same command, a receipt still shows nothing o
 
 ## Test and cost
 
-`TrailTest.soDoesOneForATermsLastCommandsAfterASnapshot`, `andOneWhoseTermBeganAlike` and `LogDigestTest.aSnapshotKeepsWhatItTakesToCheckAnEarlierClaim` fail without the fix. On real processes, the coordinator now stops and says why.
+`TrailTest.aReceiptForATermsLastCommandsShowsAnotherLogAfterASnapshot`, `aReceiptWhoseTermBeganAlikeShowsAnotherLogAfterASnapshot` and `LogDigestTest.aSnapshotKeepsWhatItTakesToCheckAnEarlierClaim` fail without the fix. On real processes, the coordinator now stops and says why.
 
 A snapshot is up to 105 kB larger. `log/trail`, which is written at every command, is as small as it was.

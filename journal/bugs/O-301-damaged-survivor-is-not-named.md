@@ -12,4 +12,4 @@ Since L-102 a damaged disk counts as empty, also in the message that O-101 corre
 
 ## Fix, test and cost
 
-Each status says how far a damaged disk can be read, and only that message uses it. `RollCallTest.orADamagedDisk` shows it. A damaged disk is read twice.
+Each status says how far a damaged disk can be read, and only that message uses it. `RollCallTest.aWaitNamesTheNewestLogThoughItsDiskIsDamaged` shows it. A damaged disk is read twice.

@@ -16,7 +16,7 @@ The rule had never seen those epochs' answers, so it suspected no switch, and to
 
 ## Test
 
-`WholeNetworkTest.norDoEpochsThatAForcedStartTookOutOfAWindow`. The case was run again on real processes, and passed.
+`WholeNetworkTest.epochsThatAForcedStartTookOutOfAWindowDoNotResolveAFlood`. The case was run again on real processes, and passed.
 
 ## Cost
 

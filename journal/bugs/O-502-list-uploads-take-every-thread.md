@@ -16,7 +16,7 @@ Reading has its own queue and thread. Any request that has not begun is withdraw
 
 ## Test
 
-`LargestRepliesTest.soDoItsWriters` and the coordinator's `WorkersTest`.
+`LargestRepliesTest.writersOfALargeListWaitOnlyForEachOther` and the coordinator's `WorkersTest`.
 
 ## Cost
 

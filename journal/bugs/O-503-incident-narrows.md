@@ -16,7 +16,7 @@ That fraction is gone. A wider attack always widens the target. Any other become
 
 ## Test
 
-`IncidentTrackerTest.anAttackThatNarrowsKeepsTheTargetThatHadItsPeak` and `oneThatSpreadsWidensItsTargetAtAnyRate`.
+`IncidentTrackerTest.anAttackThatNarrowsKeepsTheTargetThatHadItsPeak` and `anAttackThatSpreadsWidensItsTargetAtAnyRate`.
 
 ## Cost
 

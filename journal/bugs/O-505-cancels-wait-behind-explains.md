@@ -16,7 +16,7 @@ They have their own, which holds such a rush back in the same way.
 
 ## Test
 
-`BatchesTest.norDoSubmissionsThatWaitDelayACancel`.
+`BatchesTest.submissionsThatWaitForTheirTurnDelayNoCancel`.
 
 ## Cost
 

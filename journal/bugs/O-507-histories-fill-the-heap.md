@@ -18,7 +18,7 @@ With only that, the case still ran out of memory: finished replies piled up befo
 
 ## Test
 
-`LargestRepliesTest.andOnlyFourHistories`, which failed without the fix. `BusyEventLoopTest` has the second part, and fails if a worker does not wait after a reply or after a later piece.
+`LargestRepliesTest.onlyFourHistoriesAreBuiltAtOnce`, which failed without the fix. `BusyEventLoopTest` has the second part, and fails if a worker does not wait after a reply or after a later piece.
 
 ## Cost
 

@@ -17,4 +17,4 @@ A switch keeps and shows one for each cluster. The other way was to have a roll 
 
 ## Test and cost
 
-`HistoriesIT.soDoSwitchesThatHaveSinceWorkedForAnotherCluster` and `ReceiptFileTest.theLastReceiptOfAFormerClusterIsKept`. Each former cluster takes 81 bytes in the file, and about 55 in each status to a coordinator that does not serve.
+`HistoriesIT.switchesThatHaveSinceWorkedForAnotherClusterKeepOldDisksFromGoingOn` and `ReceiptFileTest.theLastReceiptOfAFormerClusterIsKept`. Each former cluster takes 81 bytes in the file, and about 55 in each status to a coordinator that does not serve.

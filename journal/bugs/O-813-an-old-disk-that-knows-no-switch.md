@@ -17,4 +17,4 @@ Receipts counted only in a log that had a list of switches, and only until the t
 
 ## Test and cost
 
-`WrongClocksTest.evenIfTheirFirstSwitchIsFast` and `LateSwitchesIT` have one part each. In a cluster that has yet to count a switch, one false receipt stops it.
+`WrongClocksTest.fastVotersWaitAfterAnUpgradeEvenIfTheirFirstSwitchIsFast` and `LateSwitchesIT` have one part each. In a cluster that has yet to count a switch, one false receipt stops it.

@@ -15,7 +15,7 @@ A log of an earlier release names no switches, so the contributors of its last m
 ## What is fixed
 
 The search now goes on through the kept answers of the oldest query that is still in the plan. It costs two small reads an epoch at a start that knows of no switch, and skips ever more epochs beyond the last hour.
-`WrongClocksTest.alsoIfTheSwitchesWereStoppedLongBeforeTheUpgrade` fails without it.
+`WrongClocksTest.fastVotersWaitAfterAnUpgradeThoughTheSwitchesWereStoppedLongBeforeIt` fails without it.
 
 ## What remains
 

@@ -20,7 +20,7 @@ The Java client, and so the command line, goes on beyond its timeout while the l
 
 ## Test
 
-`DeliveryTest.soDoesTheReplyForAListThatTakesSecondsToSend` was marked as expected to fail, and now passes. `requestsThatWaitForTheSwitchesKeepNoOtherWaiting` is beside it.
+`DeliveryTest.theReplyForAListThatTakesSecondsToSendNamesTheEpochFromWhichItReallyHolds` was marked as expected to fail, and now passes. `requestsThatWaitForTheSwitchesKeepNoOtherWaiting` is beside it.
 `PendingChangesTest` has the retry for a forgotten version, and `HighwaterClientTest` the longer wait. Each of the three fails without its part of the fix.
 On real processes with three switches, a list of 2.8 MB got its 200 after 7.2 s, and the answers changed versions in the epoch that it named. Three lists of 750 kB at once got theirs within 2.3 s.
 `highwater lists import --timeout 1s` saved one of 1.3 MB in 4 s. The recorder's run was not repeated, since it had not shown the bug itself.

@@ -22,7 +22,7 @@ A `GET` shows the newest version whose first epoch is fixed, as it lists only th
 
 ## Test
 
-`DeliveryTest.aVersionIsNotShownUntilItsFirstEpochIsFixed` fails without the fix. Two tests were restated for the new fields: `soDoesTheReplyForAListThatTakesSecondsToSend` waits for `pending` and not for version 2,
+`DeliveryTest.aVersionIsNotShownUntilItsFirstEpochIsFixed` fails without the fix. Two tests were restated for the new fields: `theReplyForAListThatTakesSecondsToSendNamesTheEpochFromWhichItReallyHolds` waits for `pending` and not for version 2,
 and the stand-in server of `HighwaterClientTest` states the same 35 s as `sending_ms`. The runs on real processes are in [the record of the check](../runs/promises-after-the-third-fixes.md).
 Seed 9109 was run again at `2e9e64d5`, and passed, with `LIST_KEPT` held in all 6,557 reads.
 

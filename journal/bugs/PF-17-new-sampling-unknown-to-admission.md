@@ -25,7 +25,7 @@ A rate that falls still waits for a refresh, which can only refuse too much. The
 ## Test
 
 `QueriesTest.aSwitchThatBeginsToSampleIsKnownBeforeTheNextRoutineRefresh` shows the verdict, and fails without the fix. `RefreshScheduleTest` covers when a rate brings a refresh forward, and the limit.
-`QueriesTest.soItIsHoweverLongARefreshTakes` holds up the refreshing thread for good, and wants the refusal within an epoch. It fails without the second thread.
+`QueriesTest.aSwitchThatBeginsToSampleIsKnownWithinAnEpochHoweverLongARefreshTakes` holds up the refreshing thread for good, and wants the refusal within an epoch. It fails without the second thread.
 It replaces a marked test that asked for an early refresh, which a verdict no longer needs.
 **A rerun of seed 9230 with the first fix gave no verdict.** It shared three cores with builds and tests, and was stopped for lack of time after 11 of its 18 faults. The 8 previews that it had recorded were all refused.
 One at `a7807149`, with both fixes, was stopped at its fourth fault, since its cores were full. Its 5 previews were refused.

@@ -16,7 +16,7 @@ A switch forecast a surge only by its records, and admission refreshed early onl
 
 ## Test
 
-`TrafficForecastTest.soIsASurgeOfBytesInAsManyRecords`. In `RefreshScheduleTest`, one measure changes while another stays. The case was not rerun on real processes.
+`TrafficForecastTest.aSurgeOfBytesWithNoMoreRecordsIsToldOnceBeforeItsEpochCloses`. In `RefreshScheduleTest`, one measure changes while another stays. The case was not rerun on real processes.
 
 ## Cost
 

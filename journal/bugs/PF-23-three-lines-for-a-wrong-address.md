@@ -15,7 +15,7 @@ The coordinator binds a free port at that address once, before it starts anythin
 
 ## Test
 
-`DeployIT.soDoesAnAddressForTheApiThatTheMachineLacks` fails without the fix.
+`DeployIT.anAddressForTheApiThatTheMachineLacksGetsOneLineAndNoStart` fails without the fix.
 
 ## Cost
 

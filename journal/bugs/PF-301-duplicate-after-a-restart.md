@@ -20,7 +20,7 @@ A second process that begins during the outage is one that no coordinator has he
 
 ## Test
 
-`DuplicateSwitchTest.itIsMissingIfTheOtherIsFirstHeardAfterTheCloseButBeganBefore` and `andIfARivalThatWasSilentSpeaksAgain`.
+`DuplicateSwitchTest.aSwitchIsMissingIfItsRivalIsFirstHeardAfterTheCloseButBeganBefore` and `aSwitchIsMissingIfARivalThatWasSilentSpeaksAgain`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ Letting the announced machine take the seat from a live holder was considered. T
 
 ## Test
 
-`MovedVoterIT.itKeepsItsSeatThroughALongRebootBesideItsOldMachine`.
+`MovedVoterIT.aMovedVoterKeepsItsSeatThroughALongRebootBesideItsOldMachine`.
 
 `itsOldMachineSaysWhyItWaitsAndTakesTheSeatOnlyOnceThatIsEmpty` expected the old machine to return while the members still named its successor, which is this bug. It now announces the old address first, and asserts the same.
 

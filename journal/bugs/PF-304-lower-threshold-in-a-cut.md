@@ -32,7 +32,7 @@ A switch that has missed over 16 measurements of one query is [no longer underst
 
 ## Test
 
-`OutagesTest.soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle`, `soIsOneThatRanAnotherDuplicateFilter`, `soIsOneThatMissedAFilterWhichOnlyLeavesOutASwitch`, and the first three of `OutdatedReportsTest`.
+`OutagesTest.aSwitchThatIsCutOffWhileAThresholdIsLoweredALittleIsInTheRevisions`, `aCutOffSwitchThatRanAnotherDuplicateFilterIsInTheRevisions`, `aCutOffSwitchThatMissedAFilterWhichOnlyLeavesOutASwitchIsInTheRevisions`, and the first three of `OutdatedReportsTest`.
 `OutdatedReportsTest.aSwitchThatMissedANewFilterIsNamedAsMissing` and `OutagesTest.aSwitchThatMissedSeventeenMeasurementsIsMissingUntilItHasThePlan` state the limits.
 
 ## Cost

@@ -19,7 +19,7 @@ That also covers two processes that never had a coordinator in common, which [R-
 
 ## Test
 
-`DuplicateSwitchTest.soItIsIfTheTwoHaveNoCoordinatorInCommon`, and `oneThatOnlyChangesHomesCounts` for the healthy case. On real processes the switch now stays `missing` throughout the cut.
+`DuplicateSwitchTest.aSwitchThatRunsTwiceIsMissingThoughItsRunsHaveNoCoordinatorInCommon`, and `aSwitchThatOnlyChangesHomesCounts` for the healthy case. On real processes the switch now stays `missing` throughout the cut.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A process ceases to be a rival once all of its own are taken for dead (`Incarnat
 
 ## Test
 
-`DuplicateSwitchTest.oneThatHasOutlivedItsRivalRestartsAsAnyOther`.
+`DuplicateSwitchTest.aSwitchThatHasOutlivedItsRivalRestartsAsAnyOther`.
 
 ## Cost
 

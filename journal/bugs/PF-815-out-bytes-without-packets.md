@@ -16,7 +16,7 @@ Bytes alone are in the bound, with a packet for each 20. Packets alone cost thei
 
 ## Test
 
-`MiscountingExportersTest.soAreThoseWithOnlyOneCountUnlessItIsOfForwardedTraffic`.
+`MiscountingExportersTest.repliesWithOnlyOneCountAreInTheBoundUnlessItIsOfForwardedTraffic`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Beyond the bound it is a switch that is cut off, which lacks a query that it cou
 
 ## Test
 
-`PlanCacheTest.thatWaitOutlastsAShortOutageAndEndsWithIt`.
+`PlanCacheTest.theWaitForAPlanOutlastsAShortOutageAndEndsWithIt`.
 
 ## Cost
 

@@ -39,7 +39,7 @@ The only ways out are to refuse every share on samples, or to leave a healthy sw
 ## Test
 
 In `InsideEnvelopeTest`, `sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost` fails without the fix and passes with it. The rule for sums has no test of its own.
-`theEpochInWhichAStormEndsIsAnsweredAsAsked`, `soAreSharesThatLeaveNothingSpare` and `aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` show what remains, and are marked as expected to fail. On real processes, all 16 shares were `ok` when 80 of 120 switches were killed.
+`theEpochInWhichAStormEndsIsAnsweredAsAsked`, `sharesThatLeaveNothingSpareAreAnsweredAsAskedWhenMostOfALargeFleetIsLost` and `aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` show what remains, and are marked as expected to fail. On real processes, all 16 shares were `ok` when 80 of 120 switches were killed.
 
 ## Cost
 

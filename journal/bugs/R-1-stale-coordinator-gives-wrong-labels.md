@@ -25,7 +25,7 @@ Participants and the log compare the last change before the close. Each scanner 
 
 `UnusualOrdersTest.aCoordinatorThatMissedAChangeOfAListGivesNoKeyAnotherLabel` replays the case in 20 simulated runs. `StaleParticipantTest` covers the merge's check, and `StaleAnswersTest` the log's.
 The case on real processes gave no wrong answer in 20 rounds of 20.
-`StaleAnswersTest.soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose` and `StaleParticipantTest.notEvenIfAnotherFollowedTheClose` cover changes on both sides of a close. Both fail without the second fix. After it, the scenario `list-failover` of `lab/promises/check` passed on real processes (seed 7406, 80 answers).
+`StaleAnswersTest.anAnswerThatMissedAnEnrolmentIsRefusedThoughAnotherEnrolmentFollowedTheClose` and `StaleParticipantTest.noAnswerComesUntilBothKnowOfAChangeOfTheFleetThoughAnotherFollowedTheClose` cover changes on both sides of a close. Both fail without the second fix. After it, the scenario `list-failover` of `lab/promises/check` passed on real processes (seed 7406, 80 answers).
 
 ## Cost
 

@@ -20,7 +20,7 @@ While links really are congested, requests are still ignored, since every log th
 
 ## Test
 
-In `MembershipViewTest`, `oneWhoseLogIsStuckIsOutHoweverManyNonVotersAreDown`, `soIsANonVoterWhoseLogIsStuckWhileAnyOtherIsDown` and `nonVotersThatAreDownAreNoSignOfCongestion` fail without the fix.
+In `MembershipViewTest`, `aVoterWhoseLogIsStuckIsOutHoweverManyNonVotersAreDown`, `aNonVoterWhoseLogIsStuckIsOutWhileAnyOtherNodeIsDown` and `nonVotersThatAreDownAreNoSignOfCongestion` fail without the fix.
 `aVoterThatTheMajorityNeedsStaysThoughItsLogIsStuck` is the control, and a property holds every view with non-voters to a majority of the voters.
 The tester's case was run again on real processes, with the full disk at the first coordinator and then at the second. Every revision 0 had every switch.
 The simulation has no non-voters, so its tests show only that other clusters are unharmed.

@@ -20,7 +20,7 @@ The merge has no limit of time if the cluster has not had a majority throughout 
 ## Test
 
 `ShortOfProcessorsTest.anEpochThatClosedInAnOutageGetsAWholeMergeWheneverThatEnds` has four such outages. Without the fix, three of them gave answers with no switch.
-`LastResortTest.soDoesOneThatClosedLongBeforeItThoughTheCoordinatorsAreOverloaded` fails without the second part.
+`LastResortTest.anEpochThatClosedLongBeforeAnOutageEndedWaitsForAWholeMergeDespiteOverload` fails without the second part.
 On real processes, [an independent tester](../runs/testing-the-last-fixes-for-alerts-and-merges.md) saw no hurried merge in 14 pauses and two runs of the first seed, but found the last resort's part, whose fix was not rerun there.
 
 ## Cost

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by the model that was fixing [K-17](K-17-eased-tests.md), in seed 34 of `NoReportGivenUpTest.alsoAcrossSeals`. Two coordinators were paused for 17 s. Meanwhile the third was cut off with a switch, for 72 s. Two epochs lacked that switch for good, though the third held them.
+Found by the model that was fixing [K-17](K-17-eased-tests.md), in seed 34 of `NoReportGivenUpTest.everyReportThatStillExistsIsRevisedAcrossSeals`. Two coordinators were paused for 17 s. Meanwhile the third was cut off with a switch, for 72 s. Two epochs lacked that switch for good, though the third held them.
 
 ## Cause
 

@@ -20,7 +20,7 @@ Without that limit, a program that edits 100 queries in each epoch would put 72,
 
 ## Test
 
-`OutagesTest.alsoIfThatFilterIsMinutesOld` and `orIfTheNewDuplicateFilterIsMinutesOld` failed, and pass. `soIsOneThatMissedSixteenOfThemMinutesAgo` is at the limit, and `orSeventeen` is marked as expected to fail.
+`OutagesTest.aCutOffSwitchIsInTheRevisionsMinutesAfterItMissedAFilterThatLeavesOutASwitch` and `aCutOffSwitchIsInTheRevisionsMinutesAfterItMissedANewDuplicateFilter` failed, and pass. `aSwitchThatMissedSixteenEditsMinutesAgoIsRevisedInTime` is at the limit, and `orSeventeen` is marked as expected to fail.
 
 ## Cost
 

@@ -33,7 +33,7 @@ They include 30 counts, IPv6, and a burst that turns to each count in its turn.
 Three more cases have longer bursts, whose seals left after 1.88 to 2.02 s under the first rule. In 168 bursts of 0.3 to 3.4 s the latest now left after 1.30 s.
 `SheddingTest` compares the answers with exact counts, and checks the count that is not matched. Its case `aBystanderIsAnsweredAsAskedThoughMostOfItsPairsFollowTheBurst` was marked as expected to fail, and now passes.
 In 60 bursts over 1 to 30 counts, from 10 to 4,700 ms into the epoch, a steady bystander was `ok` in all, and at most 295 kB waited at the close.
-A bystander that began only after the burst was degraded in 36 of 60, before the kept room was given a margin of a quarter. `soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount` shows that, and is marked as expected to fail.
+A bystander that began only after the burst was degraded in 36 of 60, before the kept room was given a margin of a quarter. `aBystanderThatBeginsAfterALateBurstHasTurnedFromCountToCountIsAnsweredAsAsked` shows that, and is marked as expected to fail.
 Counts that had sent nothing were at first not spared at all, which was [S-13](S-13-burst-degrades-a-quiet-count.md).
 
 ## Cost
@@ -46,4 +46,4 @@ An early burst beyond an envelope can no longer borrow the room of counts that t
 
 The halvings, the grace and the kept room are gone. A burst is now packed in bands, which are discarded unsent once its count has passed its envelope, so what it took inside the envelope comes back.
 If that is not enough, nothing more is packed, and the packer's fixed sample drops the flooded counts' pairs first ([the design](../pair-bands.md)).
-`soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount` passes unchanged. Bursts that all stay inside their envelopes can still exceed what is left of an epoch's uplink, which is [Q-8](Q-8-other-shape-inside-the-envelope.md).
+`aBystanderThatBeginsAfterALateBurstHasTurnedFromCountToCountIsAnsweredAsAsked` passes unchanged. Bursts that all stay inside their envelopes can still exceed what is left of an epoch's uplink, which is [Q-8](Q-8-other-shape-inside-the-envelope.md).

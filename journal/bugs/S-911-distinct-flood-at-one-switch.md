@@ -17,7 +17,7 @@ The estimate is scaled up to the most matching flows that one switch's last samp
 
 ## Test
 
-`UnevenTrafficTest.soDoNewSources` fails without the fix.
+`UnevenTrafficTest.anEnvelopeCoversAFloodOfNewSourcesAtOneSwitch` fails without the fix.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A revision's merge tells it which versions of the plan the reports were made by.
 
 ## Test
 
-`OutagesTest.oneThatMissedSixtyEditsIsRevisedInTime`.
+`OutagesTest.aSwitchThatMissedSixtyEditsIsRevisedInTime`.
 
 ## Cost
 

@@ -21,7 +21,7 @@ That was not built. The log would have to take a revision that gains only in ear
 
 ## Test
 
-`OutagesTest.aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut` failed, and passes. `soIsThatWindowsNewestEpochOnOneSlowProcessor` is marked as expected to fail.
+`OutagesTest.aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut` failed, and passes. `aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCutOnOneSlowProcessor` is marked as expected to fail.
 
 ## Cost
 

@@ -22,7 +22,7 @@ If that window has gaps, the earlier epochs' revisions 0 must be empty. If it ha
 
 ## Test
 
-`OutagesTest.aWindowIsOnTimeAndWholeAfterHalfAnHoursOutage` failed, and passes. `StaleAnswersTest.soIsAWindowThatCountsAPaneWhichAnotherMergeHasOvertaken` has the log's rule. `soIsThatWindowOnOneSlowProcessor` is marked as expected to fail.
+`OutagesTest.aWindowIsOnTimeAndWholeAfterHalfAnHoursOutage` failed, and passes. `StaleAnswersTest.aWindowThatCountsAPaneWhichAnotherMergeHasOvertakenIsRefused` has the log's rule. `aWindowIsOnTimeAndWholeAfterHalfAnHoursOutageOnOneSlowProcessor` is marked as expected to fail.
 
 ## Cost
 

@@ -13,7 +13,7 @@ Epsilon used to be computed for any key that there could be, so every such answe
 **The rest cannot be fixed.** Let a source reach 0.7 T destinations before the change, and 0.7 T after it. The dismissed node can choose the first so that none is sampled, and the second to be the same ones or new ones.
 The reports are alike, and the true count is 0.7 T or 1.4 T, so no answer can have an epsilon under a third. Reporting under both secrets for a while does not help: that node can keep the new ones out of the old sample too.
 
-`SlidingWindowsTest.aDistinctCountStaysOkThroughARevocation` failed before. `alsoWithAKeyThatWouldPassTheThresholdIfItsPairsWereNew` is marked as expected to fail.
+`SlidingWindowsTest.aDistinctCountStaysOkThroughARevocation` failed before. `aDistinctCountStaysOkThroughARevocationThoughAKeysPairsWouldPassIfNew` is marked as expected to fail.
 
 ## A share on sampled input (fixed)
 

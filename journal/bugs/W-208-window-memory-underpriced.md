@@ -16,4 +16,4 @@ Found by a model that tested windows and had not written them. With 600 large de
 
 ## Test
 
-`InsideEnvelopeTest.smallFlowsToOneServerDoNotLowerThePriceOfAWindow` covers the first, and `norDoSoManyThatTheyFillTheSample` the second.
+`InsideEnvelopeTest.smallFlowsToOneServerDoNotLowerThePriceOfAWindow` covers the first, and `smallFlowsThatFillTheSampleDoNotLowerThePriceOfAWindow` the second.

@@ -4,7 +4,7 @@ All ran on three cores of a busy 32-core VM.
 
 | run | code | result |
 | --- | --- | --- |
-| `NoReportGivenUpTest.alsoAcrossSeals` with `-Dseeds=1000`: outages, cuts, edits, drains, seals and short disks | `c824e978` | no seed failed |
+| `NoReportGivenUpTest.everyReportThatStillExistsIsRevisedAcrossSeals` with `-Dseeds=1000`: outages, cuts, edits, drains, seals and short disks | `c824e978` | no seed failed |
 | the checks of late reports on `FULL_LINKS`, all kinds of fault, seeds 1 to 150 | with K-17's fix, shortly before that | none failed |
 | the same where all coordinators are killed, seeds 1 to 110 | the same | **seed 83 had a late revision** ([K-17](../bugs/K-17-eased-tests.md)) |
 

@@ -34,4 +34,4 @@ The second merge that hopelessness needs, older epochs with no worker and `mayHa
 - `aLeaderThatFreezesOnPacedLinksCostsNoDeadline` has all its 20 cases, 380 more and the same assertion, so it is stricter.
 - `WorkersTest`, `SharedMeasurement` and `SpreadFloodTest` only follow new signatures, with the same meaning.
 - `aCardThatHasDroppedIsGivenTimeToCountForAMinute` **was wrong,** since a pipe must be back within three epochs of a fault. Its replacement keeps the late count, and `oneDropCostsItsOwnEpochAndTheFirstAnswerOfOneMore` the end of the wait.
-  It lost the case of drops that recur, which `soIsOneThatDropsEveryHalfMinute` has from the third drop on. A second drop 10 to 60 s after the first, just before a close and counted late, is now missed as a first one is. This was only read.
+  It lost the case of drops that recur, which `aCardThatDropsEveryHalfMinuteIsGivenTimeToCount` has from the third drop on. A second drop 10 to 60 s after the first, just before a close and counted late, is now missed as a first one is. This was only read.

@@ -25,7 +25,7 @@ One thing was seen by reading, and not tested. `PrefixListState.bringForward` re
 
 ## The changed tests
 
-- `DeliveryTest.soDoesTheReplyForAListThatTakesSecondsToSend` waits for the same event, the saving of version 2, and asserts the same. It is as strict.
+- `DeliveryTest.theReplyForAListThatTakesSecondsToSendNamesTheEpochFromWhichItReallyHolds` waits for the same event, the saving of version 2, and asserts the same. It is as strict.
 - The stand-in server of `HighwaterClientTest` states the 35 s that the client used to work out from epoch 7. It is as strict, and `DeliveryTest` checks that a real coordinator sends the field.
 
 ## A further reading

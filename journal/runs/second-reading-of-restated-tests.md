@@ -15,7 +15,7 @@ Each was restored. **The product fails two.**
 | `aRouterThatNamesTheBundleOnIngress…`, marked | It became a passing test that demands `missing`. That is right without counters, but with them the router has no twin | **Fails,** as it did. It is marked again, with counters ([I-28](../bugs/I-28-sflow-from-egress.md)) |
 | The checker, after a forced start † | Whatever the founder's disk lacked was excused, however old, and the product's own code reads that disk. Had it lost every query, `QUERY_KEPT` would have passed | An excuse also needs the old bound, of 1 s before the fault. A new case in `CheckerTest` passes, and so does `ChaosIT`'s forced start |
 | Two cases of `MovedVoterIT`; `CombinedFaultsIT.aNonVoterThatWasAway…` | A wrong admission had 2 s to show. A stated reason does not prove that a node goes on waiting | 10, 30 and 10 s again. They pass |
-| `CombinedFaultsIT.norDoesOneOfFiveVoters` † | Its first five writes were dropped | Passes with them |
+| `CombinedFaultsIT.aVoterThatWasAwayVouchesForNoOtherOfFiveVoters` † | Its first five writes were dropped | Passes with them |
 | `MembershipIT.aNonVoterWhoseRemovalSpanned…` † | The node lost its disk before it was added again | It runs both ways, and passes |
 | `HistoriesIT.aRetiredNonVoterCostsNoNodeItsLog` | Deleted, though nobody lies in it and every step is still offered | In `RevokedIT`. It passes |
 | A revocation that is only in the log, in both `HistoriesIT` | The step was dropped. Scanning an unapplied log is withdrawn, but making the file again is not | In `RevokedIT`. It passes |

@@ -24,7 +24,7 @@ Each new test asserts the size of the loss. All but the last are in `LiveCapture
 | `dropsThatTheCaptureDeclaresSpoilTheirEpoch` | `soDoTheDropsThatAPacketDeclares` |
 | `dropsInAStatisticsBlockSpoilTheOpenEpoch`, `anEpochWaitsForTheDropsOfACaptureThatCountsThemRegularly`, `andIsWholeIfThereWereNone` | `anEpochWaitsForStatisticsAndTheirDropsWidenItsBound`, `statisticsAloneShowAnIdleLink` |
 | `dropsAtALocalCapturesCardSpoilTheirEpochs`, `soDoThoseThatItsDriverCountsJustAfterTheClose` | `dropsThatACardsDriverCountsJustAfterTheCloseWidenTheBound`, and `DropBoundsTest` |
-| `aCardThatHasJustDroppedIsGivenTimeToCount`, `soIsOneThatDropsEveryHalfMinute` | the same names and times |
+| `aCardThatHasJustDroppedIsGivenTimeToCount`, `aCardThatDropsEveryHalfMinuteIsGivenTimeToCount` | the same names and times |
 | `oneDropCostsItsOwnEpochAndTheFirstAnswerOfOneMore` | `oneDropWidensItsOwnEpochAndDelaysFewOthers` |
 | `longHeadersCostOnlyTheFieldsThatWereCutOff` | the same name and cases; the fields are now those of a counted loss |
 

@@ -33,7 +33,7 @@ It was still eased, in that the backlog could be another switch's. **So the exte
 
 | before | now | why |
 | --- | --- | --- |
-| the marked `norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer` | The same case, unmarked, and a second. `norIfTheyAllLosePowerInThatMoment` is marked | The reports are now written first, as a rule |
+| the marked `aLateReportIsRevisedThoughAContributorAndItsHoldersAreKilledAtTheFirstAnswer` | The same case, unmarked, and a second. `aLateReportIsRevisedThoughAContributorAndItsHoldersLosePowerAtTheFirstAnswer` is marked | The reports are now written first, as a rule |
 | `SimulatedDisk`: a save took 50 ms, and then outlived everything | A save takes 3 ms and outlives a kill. Only a sync, of 50 ms, makes it outlive a loss of power | The product now has both steps. The invariants and their excuses are unchanged |
 
 A second reader found the first as strict. The second is **kinder to a kill,** and fair for a write without a sync. Since nothing orders that write before the commit, that part of K-11 holds as a rule, and not always.

@@ -12,11 +12,11 @@
 | `RecoveryIT.aBackupFormsANewClusterThatOldDisksJoin` | `…JoinOnlyOnAnOrder` | The old disks must keep their log until told. |
 | `CombinedFaultsIT.aNodeThatMissedAForcedStart…` | the same | The others join by order. |
 | `CombinedFaultsIT.aStrayDiskTakesOverNothingWhenAllStart` | `ClustersIT.aStrayDiskTakesOverNeither…` | The same, and an empty disk is tempted too. |
-| `CombinedFaultsIT.aNonVotersStaleCrashRecord…`, `HistoriesIT.oneOfFiveVotersStaleCrashRecord…` | `aNonVoterThatWasAwayVouchesForNoVoter`, `norDoesOneOfFiveVoters` | The same faults. They wait for the stated reason in place of sleeping, and assert that nothing is saved. |
+| `CombinedFaultsIT.aNonVotersStaleCrashRecord…`, `HistoriesIT.oneOfFiveVotersStaleCrashRecord…` | `aNonVoterThatWasAwayVouchesForNoVoter`, `aVoterThatWasAwayVouchesForNoOtherOfFiveVoters` | The same faults. They wait for the stated reason in place of sleeping, and assert that nothing is saved. |
 | `CombinedFaultsIT.aVoterIsReplaced…`, `UnderLoadIT.everyVoterIsReplaced…` | the same | The new machine takes the old one's seat. |
 | `MembershipIT.replacesTheLeaderAndChangesRoles` | `replacesTheLeadersMachineAndThatOfANonVoter` | Roles no longer change. Nothing now checks that a listener's timer ends before a promotion. |
 | `MembershipIT.aVoterWhoseRemovalSpanned…` | `aNonVoterWhoseRemovalSpanned…` | Only non-voters are removed. |
-| `MovedVoterIT.evenWithAVoterThatMissedTheMove` (L-32) | the same, and passing | The old machine must say that it is replaced, and nothing may be lost. |
+| `MovedVoterIT.anOldMachineMakesNoMajorityWithAVoterThatMissedTheMove` (L-32) | the same, and passing | The old machine must say that it is replaced, and nothing may be lost. |
 | `MovedVoterIT.itsOldMachineSaysWhy…`, `theOthersJoinAHistory…`, `butSuchAHistory…`; `LaterHistoriesTest` | `itsOldMachineSaysWhyItWaits…`, `ClustersIT.aStartThatIsForcedAtAReplacedAddress…` | A forced start is never ignored, takes over nothing, and is joined by order. |
 | `HistoriesIT.aMajorityThatMissedAForcedStart…` | `ClustersIT.aMajorityThatMissed…` | It now does go on, under its own id. |
 | `HistoriesIT.disksWithoutALineage…`, `LogDiskTest.itsLineageIsRead…` | `UpgradeIT`, and three conversions in `LogDiskTest` | The id is derived at the upgrade. |
@@ -24,7 +24,7 @@
 | `RemovedVotersIT` | `FixedSeatsIT`'s two tests of L-25, and `aFileThatNamesOtherVoters…` | Removed voters are now replaced machines, and files prove nothing. |
 | `PartedLogsIT`'s three sole voters from before growth (L-27) | `FixedSeatsIT.anImageFromBeforeGrowth…`, `PartedLogsIT.aSoleVoterWhoseMachineRemembers…` | Growth gives a new id. The old image serves under the old one, and is not stopped. |
 | `UnfinishedChangeTest` | `FixedSeatsIT`'s tests of L-48 and L-49 | Voters never change. |
-| `ProxyIT.norIsThatOfOneWhichKeepsPorts…` | the same, with default settings | The option is gone. |
+| `ProxyIT.theEndOfAProxyThatKeepsPortsIsNotTakenForACrash…` | the same, with default settings | The option is gone. |
 | `RestoredMachineIT.aMachineThatIsPutBack…` | the same, and one without a hypervisor's counter | The later life now keeps the run, as a real machine would. |
 | `RestoredMachineIT.…KeepsTheCrashRecord…` | `aMarkFromBeforeTheMachineWasLoadedIsNoMark` | Beside a dead voter, such a machine now waits. |
 | `RejoinPolicyTest`, `UnseenFaultsTest`, `ReplacedMachineTest`, `MoveBackTest`, `RecoveryModel` | `RollCallTest`, `SeatsTest`, `TwoPollsTest`, `ScriptedFaultsTest`, `SeededFaultsTest` (`54fc3647`) | They tested deleted classes. |

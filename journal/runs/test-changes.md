@@ -151,7 +151,7 @@ Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why |
 | --- | --- |
-| `PairThrottleTest`: `anOverloadLeavesLittleAtTheClose` and `soDoesOneThatBeginsInMidEpoch` keep their loads and limits, but their counts are now beyond their envelopes from the start | Six cases failed, with 129 to 331 kB waiting for limits of 100 and 150. Their envelopes filled the uplink, and the old throttle met the limits by thinning counts that were still inside. The old cases with the old envelopes are now `aStormsFirstEpochStillMakesTheFirstAnswer`, with a **looser** limit of 350 kB |
+| `PairThrottleTest`: `anOverloadLeavesLittleAtTheClose` and `anOverloadThatBeginsInMidEpochLeavesLittleAtTheClose` keep their loads and limits, but their counts are now beyond their envelopes from the start | Six cases failed, with 129 to 331 kB waiting for limits of 100 and 150. Their envelopes filled the uplink, and the old throttle met the limits by thinning counts that were still inside. The old cases with the old envelopes are now `aStormsFirstEpochStillMakesTheFirstAnswer`, with a **looser** limit of 350 kB |
 | `BacklogTest` | A new signature; it had not failed |
 | `StudiesTest`, through `EnvelopeStudy`; `CheckerTest` | Stricter: an outage, and a third of the switches failing; the new check `ENVELOPE` |
 
@@ -408,7 +408,7 @@ A reader who wrote none of them checked the tests that 9b951041, 4db4424a and 78
 
 | change | is it as strict? | outcome |
 | --- | --- | --- |
-| 9b951041: `QueriesTest.soItIsHoweverLongARefreshTakes` replaces a marked test of `RefreshScheduleTest` | Yes. It asks for the verdict itself within the same 5 s, and the refresh never ends, where it took 3 s. It counts those 5 s in sleeps, so a slow machine gets longer. It failed when the reading of rates was taken out | Kept |
+| 9b951041: `QueriesTest.aSwitchThatBeginsToSampleIsKnownWithinAnEpochHoweverLongARefreshTakes` replaces a marked test of `RefreshScheduleTest` | Yes. It asks for the verdict itself within the same 5 s, and the refresh never ends, where it took 3 s. It counts those 5 s in sleeps, so a slow machine gets longer. It failed when the reading of rates was taken out | Kept |
 | 4db4424a: `RouterExportsIT` loses a list of datagrams, and the routers have a seed | Yes, in each run. No assertion changed. It loses 3.3 datagrams an epoch where chance lost 2.55, and the epoch with 9 is among those that are checked. By Poisson's law 1 run in 87 had such an epoch. Runs no longer try other samples, as K-18 says. No test has two sFlow agents, which would now draw alike | Kept |
 | 4db4424a: `UnusualOrdersTest` and a case of `LargeStateTest` are tagged `slow`, and `RepeatabilityTest` lost its mark | Yes. CI runs both tiers | Kept |
 | 786d0e74: `HistoriesIT` asks for its 503 of a list's removal, and not of a cancel | Yes. The status and the words are the same, and a real cancel must now get a 503 too | Kept |
@@ -425,7 +425,7 @@ It now submits them for the piped switches. With seed 1 and two faults they were
 
 ## A voter that missed a move
 
-`MovedVoterIT.evenWithAVoterThatMissedTheMove`, which is marked for [L-32](../bugs/L-32-replaced-machine-still-votes.md), once passed: the frozen voter had heard of the move after all.
+`MovedVoterIT.anOldMachineMakesNoMajorityWithAVoterThatMissedTheMove`, which is marked for [L-32](../bugs/L-32-replaced-machine-still-votes.md), once passed: the frozen voter had heard of the move after all.
 It now waits 4 s after the freeze, so that no poll about the move can lie in that voter's socket. It asserts the same, and failed on that assertion in three runs of three. [An independent tester](testing-the-fixes-for-replaced-addresses.md) found it as strict, and saw it fail there in 12 runs of 12.
 
 ## Ports of ICMP in a real capture
@@ -463,7 +463,7 @@ a7807149 took back part of [L-38](../bugs/L-38-slow-forced-start.md)'s fix, and 
 
 ## A promised rate beside a stated one
 
-1eb1df96 replaced `ExportedCountsTest.itTakesThePromisedOne` with `itTakesThatRateIfItIsAlsoThePromisedOne` and three cases of `aPromiseDoesNotOutliveTheRateThatTheRouterStates`. A reader who wrote neither form checked it.
+1eb1df96 replaced `ExportedCountsTest.itTakesThePromisedOne` with `anInterfaceTakesTheRateOfAnotherIfThatIsAlsoThePromisedOne` and three cases of `aPromiseDoesNotOutliveTheRateThatTheRouterStates`. A reader who wrote neither form checked it.
 **The old test was wrong, and the new cases together are as strict.** It demanded that `sampling_rate` win over another port's stated rate, and the same bytes gave wrong answers in [I-32](../bugs/I-32-another-monitors-rate.md).
 
 - Unchanged, the class passes. With the promise made to win, all three cases fail. With the stated rate made to win over a promise, which is what the old test guarded against, two fail. With no such record ever counted, the control fails.
@@ -490,8 +490,8 @@ ec90fe35 adds only tags, and a second run of Failsafe for the 23 system tests th
 
 Those runs had `-Dquick` and no unit tests. The whole of `.ci/run` was not run for this check.
 
-b03fb07f takes the mark off `itStaysInDoubtWheneverItsSwitchIsMissing`, moves its body unchanged into a method, and adds a second case. Both fail with the fix taken out, and pass with it.
-fd2f2563 takes the mark off `soDoesAnAddressForTheApiThatTheMachineLacks`, whose body is unchanged, and adds `aCoordinatorAsksForNoHugePages`. Those two were read and not run, but [real processes](testing-the-fixes-for-starts-and-late-alerts.md) did what they ask. The new one does not cover the lab's processes.
+b03fb07f takes the mark off `anAlertStaysInDoubtWheneverItsSwitchIsMissing`, moves its body unchanged into a method, and adds a second case. Both fail with the fix taken out, and pass with it.
+fd2f2563 takes the mark off `anAddressForTheApiThatTheMachineLacksGetsOneLineAndNoStart`, whose body is unchanged, and adds `aCoordinatorAsksForNoHugePages`. Those two were read and not run, but [real processes](testing-the-fixes-for-starts-and-late-alerts.md) did what they ask. The new one does not cover the lab's processes.
 
 ## An election amid an addition
 

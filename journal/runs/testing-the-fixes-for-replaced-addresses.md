@@ -24,7 +24,7 @@ In the last three, `RevocationScan` misjudges a command that was refused. The th
 
 | Test | Failed on its last assertion |
 |---|---|
-| `MovedVoterIT.evenWithAVoterThatMissedTheMove` | 12 of 12 |
+| `MovedVoterIT.anOldMachineMakesNoMajorityWithAVoterThatMissedTheMove` | 12 of 12 |
 | `MovedVoterIT.theOthersJoinAHistoryThatBeginsOnItsOldMachine` | 12 of 12 |
 | `PartedLogsIT.anOldSoleVoterServesNothingWhileTheOthersAreAway` | 12 of 12 |
 | `LiveTrafficIT.theRateIsStillThePlannedOneIfTheSenderStallsAcrossAClose` | 4 of 4 |

@@ -55,7 +55,7 @@ class PlanCacheTest {
   }
 
   @Test
-  void thatWaitOutlastsAShortOutageAndEndsWithIt() {
+  void theWaitForAPlanOutlastsAShortOutageAndEndsWithIt() {
     nowMs = Epochs.startMs(EPOCH + 3);
     pollUntil(nowMs + 20_000);
     assertThat(replayed.isWorthWaitingFor(EPOCH)).isTrue();

@@ -73,7 +73,7 @@ class MembersListTest {
 
   /** An operator needs the addresses to end an outage. */
   @Test
-  void ifNoneIsReadyTheListIsShownAsDoubtful() throws IOException {
+  void ifNoCoordinatorIsReadyTheListIsShownAsDoubtful() throws IOException {
     startCoordinator(false, "removed");
     assertThat(list()).isEqualTo(ExitCodes.ATTENTION);
     assertThat(out.toString()).contains("removed");

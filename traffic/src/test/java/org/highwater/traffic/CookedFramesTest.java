@@ -64,14 +64,14 @@ class CookedFramesTest extends DrivenCollector {
   }
 
   @Test
-  void norIsAFlowLabel() {
+  void aFlowLabelIsNotTakenForATag() {
     assertFound(ByteBuffer.wrap(v6(6, TCP)).putShort(2, (short) IPV6).array(), IPV6);
     ByteBuffer huge = ByteBuffer.wrap(v6(6, Arrays.copyOf(TCP, 0x6000)));
     assertFound(huge.putShort(2, (short) IPV6).putInt(8, 0).array(), IPV6);
   }
 
   @Test
-  void norIsTheFlowLabelOfAHugePacketFromAnOrdinarySource() {
+  void theFlowLabelOfAHugePacketFromAnOrdinarySourceIsNotTakenForATag() {
     ByteBuffer huge = ByteBuffer.wrap(v6(6, Arrays.copyOf(TCP, 0x6000)));
     assertFound(huge.putShort(2, (short) IPV6).putInt(8, 0x2001_0db8).array(), IPV6);
   }
@@ -88,7 +88,7 @@ class CookedFramesTest extends DrivenCollector {
   }
 
   @Test
-  void orIfAMirrorPortTruncatedTheFrame() {
+  void aTagIsSkippedInAFrameThatAMirrorPortTruncated() {
     byte[] truncated = Arrays.copyOf(v6(6, Arrays.copyOf(TCP, 1_400)), 114);
     assertFound(truncated, IPV6, 0x6005, IPV6);
   }

@@ -92,7 +92,7 @@ class ExportSurveyTest extends ScriptedRouter {
   }
 
   @Test
-  void soIsOneThatIsStatedEveryMinuteIfFlowsLastAsLong() {
+  void aRateThatIsStatedEveryMinuteIsPromisedIfFlowsLastAsLong() {
     run(
         130,
         ms -> {
@@ -218,7 +218,7 @@ class ExportSurveyTest extends ScriptedRouter {
   }
 
   @Test
-  void soDoOutCountsUnlessTheyAreReplies() {
+  void outCountsNeedALineOrAChangeUnlessTheyAreReplies() {
     assertThat(
             adviceFor(
                 10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 1).with(23, 1_400)))

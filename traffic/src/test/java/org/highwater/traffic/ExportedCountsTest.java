@@ -83,7 +83,7 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   @Test
-  void itTakesThatRateIfItIsAlsoThePromisedOne() {
+  void anInterfaceTakesTheRateOfAnotherIfThatIsAlsoThePromisedOne() {
     samplingRate = 100;
     exportEverySecond(2, ms -> join(rate(INTERFACE, 1, 100), packet(256, ms, 100, INTERFACE, 2)));
     assertCounted(500);
@@ -106,7 +106,7 @@ class ExportedCountsTest extends DrivenCollector {
   /** The options describe sampler 1. The records name another, or only an idle template does. */
   @ParameterizedTest
   @CsvSource({"48, 1000", "210, 1000", "48, 100", "210, 100"})
-  void norDoesItWhereTemplatesNameSamplers(int element, int stated) {
+  void aPromiseDoesNotOutliveTheStatedRateWhereTemplatesNameSamplers(int element, int stated) {
     samplingRate = 100;
     byte[] idle = template(257, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, SAMPLER, 4);
     exportEverySecond(
@@ -293,7 +293,7 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   @Test
-  void norAreTheyBehindAnyOtherExporter() {
+  void mergedPacketsAreNotCountedAsOneBehindAnExporterOtherThanSoftflowd() {
     exportTcp(new byte[0], "10.0.0.1", 29_012);
     assertMissing(EPOCH, "records_oversized");
   }

@@ -264,7 +264,7 @@ class FlowExportLimitsTest extends ScriptedRouter {
   }
 
   @Test
-  void butFlowsOfManyLengthsAreNotOnOneTimer() {
+  void flowsOfManyLengthsAreNotTakenToBeOnOneTimer() {
     delayMs = 17_000;
     run(
         60,

@@ -146,7 +146,7 @@ class FlowFieldsTest extends DrivenCollector {
   /** With {@code -T vlan} it adds two VLANs, and with {@code -T ether} two addresses too. */
   @ParameterizedTest
   @CsvSource({"18, 4", "20, 16"})
-  void soItIsWithItsFieldsOfTheLinkLayer(int count, int addedBytes) {
+  void overNetflowSoftflowdIsKnownByItsTemplateWithFieldsOfTheLinkLayer(int count, int addedBytes) {
     byte[] fields =
         Octets.join(
             Ipfix.shorts(2048, count, 27, 16, 28, 16, 22, 4, 21, 4, 1, 4, 2, 4, 10, 4, 14, 4),

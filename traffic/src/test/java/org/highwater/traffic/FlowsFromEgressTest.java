@@ -142,7 +142,7 @@ class FlowsFromEgressTest extends DrivenCollector {
   }
 
   @Test
-  void itIsMissedAtOnce() {
+  void aMonitorThatMovesToTheEgressIsMissedAtOnce() {
     moveMonitorToEgress();
     assertThat(counted(4)).isIn(-1L, 100L);
   }

@@ -95,7 +95,7 @@ class HeldFlowsTest extends ScriptedRouter {
   }
 
   @Test
-  void soIsOneThatHasNotShownItYet() {
+  void anExporterWhoseTimeoutsAddUpToTooMuchIsMissingBeforeItHasShownIt() {
     holdForTwoMinutes(0);
 
     assertMissing(14, "exporter_timeouts_add_up");
@@ -229,7 +229,7 @@ class HeldFlowsTest extends ScriptedRouter {
 
   @ParameterizedTest
   @CsvSource({"100, 60000", "0, 20000"})
-  void unlessItIsPromisedOrOftenStated(int promisedRate, int optionsMs) {
+  void aRateIsBelievedAfterALongFlowIfItIsPromisedOrOftenStated(int promisedRate, int optionsMs) {
     samplingRate = promisedRate;
     sampleAMinute(optionsMs, 100);
     assertThat(counted(13, VICTIM)).isBetween(5_000L, 5_100L);
@@ -339,7 +339,7 @@ class HeldFlowsTest extends ScriptedRouter {
   @ExpectedToFail(
       value = "I-976: a punctual flow from a fault's last moment passes for a new stall",
       withExceptions = AssertionError.class)
-  void norIsOneThatWaitedLongerForItsScan() {
+  void theFirstLongFlowAfterARebootIsNoSignOfAStallThoughItWaitedLongerForItsScan() {
     exportALongFlowAfterAReboot(1_500);
   }
 
@@ -372,7 +372,7 @@ class HeldFlowsTest extends ScriptedRouter {
       value =
           "I-977: a record with a repeated start and no known predecessor costs all open epochs",
       withExceptions = AssertionError.class)
-  void itCostsNoLaterEpochIfThatOneWasNotHeard() {
+  void aRecordWithARepeatedStartCostsNoLaterEpochIfItsLastOneWasNotHeard() {
     repeatAFlowsStart(false);
   }
 }

@@ -157,7 +157,7 @@ class LiveCaptureRulesTest extends DrivenPipe {
   }
 
   @Test
-  void suchDropsGuardLaterEpochs() throws Exception {
+  void dropsThatADriverCountsAfterTheFirstAnswerGuardLaterEpochs() throws Exception {
     countNothingUntilTheFirstAnswer();
     countAt(16_500, 5, 0);
     assertThat(source.counters()).containsEntry("card_drops", 5L);
@@ -172,7 +172,7 @@ class LiveCaptureRulesTest extends DrivenPipe {
   }
 
   @Test
-  void soIsOneThatDropsEveryHalfMinute() throws Exception {
+  void aCardThatDropsEveryHalfMinuteIsGivenTimeToCount() throws Exception {
     begin();
     for (long ms = 1_100; ms < 60_000; ms += 500) {
       countAt(ms, ms < 2_000 ? 0 : ms < 32_000 ? 2 : 5, 0);

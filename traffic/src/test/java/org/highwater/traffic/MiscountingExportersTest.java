@@ -218,7 +218,7 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  void norDoesOneThatNamesNoAlgorithm() {
+  void aSamplerThatNamesNoAlgorithmHidesNoKey() {
     sampleOneInTwo(304, ms -> 0);
     assertThat(collector.isComplete(EPOCH)).isFalse();
     assertThat(collector.problem(EPOCH)).contains(StatedFact.TRAFFIC_IS_APERIODIC.line());
@@ -229,14 +229,14 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  void itCountsWhereTheTrafficIsStatedToBeAperiodic() {
+  void aPeriodicSamplerCountsWhereTheTrafficIsStatedToBeAperiodic() {
     facts.add(StatedFact.TRAFFIC_IS_APERIODIC);
     sampleOneInTwo(304, ms -> 1);
     assertThat(counted(EPOCH, OTHER)).isEqualTo(100_000);
   }
 
   @Test
-  void soDoesOneThatIsMadeRandom() {
+  void aPeriodicSamplerCountsOnceItIsMadeRandom() {
     sampleOneInTwo(49, ms -> ms < 10_000 ? 1 : 2);
     assertThat(counted(EPOCH, OTHER)).isEqualTo(100_000);
   }
@@ -280,7 +280,7 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   @ParameterizedTest
   @CsvSource({"4, 2900000", "8, 9000000"})
-  void oneThatCannotHaveWrappedIsExact(int width, long packets) {
+  void aCountOfBytesThatCannotHaveWrappedIsExact(int width, long packets) {
     byte[] bytes = Octets.big().ints(width, 68 * packets).bytes();
     run(
         30,
@@ -309,7 +309,7 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   @ParameterizedTest
   @CsvSource({"23, 100", "24, 1"})
-  void soAreThoseWithOnlyOneCountUnlessItIsOfForwardedTraffic(int element, int count) {
+  void repliesWithOnlyOneCountAreInTheBoundUnlessItIsOfForwardedTraffic(int element, int count) {
     LongConsumer script = ms -> export(1, FLOWS, flow(VICTIM, 1).with(element, count));
     run(30, script);
     assertPackets(100);

@@ -72,7 +72,7 @@ class MisleadingFramesTest {
 
   /** Read as IPv6, the session's number or the second label would begin a routable address. */
   @Test
-  void soIsOneThatCarriesPppoeOrLabels() {
+  void aPseudowireThatCarriesPppoeOrLabelsIsSkipped() {
     byte[] packet = anyV4();
     for (byte[] inner :
         List.of(
@@ -87,7 +87,7 @@ class MisleadingFramesTest {
   }
 
   @Test
-  void soIsOneBetweenAnyAddresses() {
+  void aPseudowireBetweenAnyAddressesIsSkipped() {
     for (int trial = 0; trial < 20_000; trial++) {
       byte[] inner =
           switch (trial % 4) {

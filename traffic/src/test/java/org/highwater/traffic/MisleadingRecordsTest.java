@@ -202,7 +202,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
   }
 
   @Test
-  void soIsOneThatIsItsOwnScopeIfAllMonitorsSample() {
+  void aReplacedSamplerThatIsItsOwnScopeIsForgottenIfAllMonitorsSample() {
     facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     replaceASampler(sampler -> about(48, sampler));
   }
@@ -273,7 +273,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
   }
 
   @Test
-  void soMayOneWhoseSamplerIsItsOwnScopeIfAllMonitorsSample() {
+  void aMonitorWhoseSamplerIsItsOwnScopeMayHaveATemplateForEachProtocolIfAllSample() {
     facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     exportTwoProtocols(sampler -> about(48, sampler));
   }

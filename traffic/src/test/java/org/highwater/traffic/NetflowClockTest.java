@@ -57,7 +57,7 @@ class NetflowClockTest extends DrivenCollector {
   }
 
   @Test
-  void soIsOneThatAlwaysExportsEarly() {
+  void aRouterThatAlwaysExportsEarlyInTheSecondIsPlacedRightly() {
     assertThat(errorsMs(10, 60_000)).allMatch(ms -> Math.abs(ms) <= transitMs);
   }
 
@@ -73,7 +73,7 @@ class NetflowClockTest extends DrivenCollector {
   }
 
   @Test
-  void itIsPlacedRightlyAfterARebootAndAfterItsClockWasWrong() {
+  void aRouterIsPlacedRightlyAfterARebootAndAfterItsClockWasWrong() {
     sentMs += 600;
     errorsMs(2, 60_000);
     long bootMs = sentMs + 1_234;
@@ -86,7 +86,7 @@ class NetflowClockTest extends DrivenCollector {
   }
 
   @Test
-  void alsoAfterItsClockWasSetBackByUnderASecond() {
+  void aRouterIsPlacedRightlyAfterItsClockWasSetBackByUnderASecond() {
     sentMs += 100;
     clockAheadMs = 950;
     errorsMs(4, 60_000);

@@ -99,7 +99,7 @@ class ProbeExportsTest extends ScriptedRouter {
   }
 
   @Test
-  void soAreTheBytesThatMayBeLabels() {
+  void bytesThatMayBeLabelsAreInTheBoundOfTheirEpoch() {
     watch(
         "softflowd",
         ms ->
@@ -132,7 +132,7 @@ class ProbeExportsTest extends ScriptedRouter {
   }
 
   @Test
-  void soItsPortsOfZeroAreUnread() {
+  void pmacctsPortsOfZeroAreUnread() {
     run(40, ms -> export(1, SOFTFLOWDS, asPmacct(0)));
 
     assertThat(collector.countedLoss(EPOCH).partlyRead().packets()).isEqualTo(50);

@@ -44,7 +44,7 @@ class SflowBatchesTest extends DrivenSflowCollector {
 
   @ParameterizedTest
   @ValueSource(ints = {1_500, 1_800, 2_000, 3_000, 4_000, 5_000})
-  void soIsEachOneOfAnAgentThatHoldsSamplesForSeconds(int periodMs) {
+  void eachBatchOfAnAgentThatHoldsSamplesForSecondsIsInTheBounds(int periodMs) {
     sendSteadyTraffic(1, 5, ms -> ms % periodMs == 100);
     assertAllInBound();
   }

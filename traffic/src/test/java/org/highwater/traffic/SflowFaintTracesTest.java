@@ -132,7 +132,7 @@ class SflowFaintTracesTest extends DrivenSflowCollector {
   }
 
   @Test
-  void soMayARunOfLossesBeyondOneDatagram() {
+  void aRunOfLossesBeyondOneDatagramMayAllBeJumbo() {
     run(
         "",
         100,

@@ -107,7 +107,7 @@ class SflowHoldUpsTest extends JudgedCollector {
   }
 
   @Test
-  void norIsItAStallForAMillisecondsJitter() {
+  void aQuietSecondIsNoStallForAMillisecondsJitter() {
     startSflow();
     int sequence = 0;
     for (long ms = 100; ms <= 41_000; ms += ms == 22_100 ? 2_001 : 1_000) {
@@ -147,7 +147,7 @@ class SflowHoldUpsTest extends JudgedCollector {
   }
 
   @Test
-  void soTheyDoAfterTheMostOtherSamplersHaveBeenHeard() {
+  void samplesThatOnlyThePoolShowsToBeLostSpoilTheirEpochsAmongTheMostSamplers() {
     loseSamplesThatOnlyThePoolShows(4_096);
   }
 
@@ -270,7 +270,7 @@ class SflowHoldUpsTest extends JudgedCollector {
   }
 
   @Test
-  void suchAnAgentIsInEveryEpochAndLosesNothingWhileItIsHealthy() {
+  void aHealthyAgentWithFifteenSamplesASecondIsInEveryEpochAndLosesNothing() {
     startSflow();
     byte[][] samples = new byte[7][];
     Arrays.fill(samples, Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4));
@@ -325,7 +325,7 @@ class SflowHoldUpsTest extends JudgedCollector {
   }
 
   @Test
-  void norDoesItAtAnAgentThatCountsWholeSeconds() {
+  void aSlowlyGrowingQueueDoesNotThinTheSamplesOfAnAgentThatCountsWholeSeconds() {
     sampleBehindAQueue(ms -> ms / 1_000 * 1_000, ms -> Math.max(0, ms - 10_000) / 10);
   }
 

@@ -51,7 +51,7 @@ class SflowPortCountersTest extends DrivenSflowCollector {
   }
 
   @Test
-  void soIsOneWhoseCountersAreClearedOrStandStillOrWhoseCoreIsNotSampled() {
+  void aRouterIsInEveryEpochThoughItsCountersAreClearedOrStillOrItsCoreIsNotSampled() {
     run(
         "",
         100,

@@ -50,7 +50,7 @@ class SflowWithoutInputsTest extends DrivenCollector {
   }
 
   @Test
-  void itIsCountedWithoutTheSetting() {
+  void anAgentThatNamesNoInputIsCountedWithoutEdgeInterfaces() {
     edges = EdgeInterfaces.ALL;
     assertThat(counted(1, NONE)).isEqualTo(5);
   }
@@ -66,7 +66,7 @@ class SflowWithoutInputsTest extends DrivenCollector {
   }
 
   @Test
-  void itIsCountedWithoutTheSettingAndSoIsTheGreatestIndexWithIt() {
+  void anInputThatIsNoIndexCountsWithoutEdgeInterfacesAndTheGreatestIndexWithThem() {
     edges = EdgeInterfaces.ALL;
     assertThat(counted(0, 1_612_239_669)).isEqualTo(5);
     edges = new EdgeInterfaces(List.of("" + (NONE - 1)));

@@ -167,7 +167,7 @@ class StatedFactsTest extends ScriptedRouter {
   }
 
   @Test
-  void soAreEarlierRuns() {
+  void earlierRunsThatRestedOnARefutedRateAreNamed() {
     samplingRate = 1_000;
     stateRateAt(NEVER, 100, 30);
 

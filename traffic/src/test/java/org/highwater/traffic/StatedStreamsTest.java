@@ -76,7 +76,7 @@ class StatedStreamsTest extends ScriptedRouter {
   }
 
   @Test
-  void norByASecondExportOfThatOne() {
+  void aDeadLineCardIsNotReplacedByASecondExportOfOneThatWorkedBesideIt() {
     streams = 2;
     run(
         50,

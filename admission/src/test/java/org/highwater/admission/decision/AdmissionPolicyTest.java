@@ -500,7 +500,7 @@ class AdmissionPolicyTest {
   }
 
   @Test
-  void alsoWhereTheyOutweighItAtTheEnvelope() {
+  void aSumIsReservedWhereSingleRecordsOutweighItsLocalThresholdAtTheEnvelope() {
     network.carry(10_000);
     // Records have 1,000 bytes, and the local threshold is about 700 at the envelope.
     String pairs = "'key':['src_ip','dst_ip'],'measure':'bytes','epsilon':0.15";
@@ -674,7 +674,7 @@ class AdmissionPolicyTest {
   }
 
   @Test
-  void butNotWhatOneSwitchSentInASingleEpoch() {
+  void whatOneSwitchSentInASingleEpochIsNotReserved() {
     List<TrafficStats> recent = new ArrayList<>();
     for (int bytesOfFifth : new int[] {0, 520_000}) {
       network.carry(

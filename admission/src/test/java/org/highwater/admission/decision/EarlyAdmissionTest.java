@@ -93,7 +93,7 @@ class EarlyAdmissionTest {
   }
 
   @Test
-  void theyAreTurnedOffWhenTheRuleHasGone() {
+  void earlyAnswersAreTurnedOffWhenTheirRuleHasGone() {
     network.install(VICTIMS, network.assess(VICTIMS).envelope().withEarlyForAlerts(true));
 
     assertThat(changesFor(numbers())).isEmpty();

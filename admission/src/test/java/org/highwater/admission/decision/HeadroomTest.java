@@ -100,7 +100,7 @@ class HeadroomTest {
 
   /** The least busy claims to be the busiest, which moves each of the others down by a rank. */
   @Test
-  void norDoesItWhereThePromptSwitchesDifferInSize() {
+  void oneSwitchsWordDoesNotRaiseTheOthersTrafficWherePromptSwitchesDifferInSize() {
     TestNetwork network = new TestNetwork();
     long[] calm = {100, 1_000, 10_000, 100_000};
     long[] lie = {400_000, 1_000, 10_000, 100_000};

@@ -34,7 +34,7 @@ class UnevenTrafficTest {
   }
 
   @Test
-  void soDoNewSources() {
+  void anEnvelopeCoversAFloodOfNewSourcesAtOneSwitch() {
     for (int epoch = 1; epoch <= 3; epoch++) {
       for (int device = 0; device < TestNetwork.SWITCHES; device++) {
         StatsMessage.Builder stats =

@@ -43,7 +43,7 @@ class OutlierLimitTest {
   }
 
   @Test
-  void butNotForMoreThanAnySwitchCouldHave() {
+  void aSwitchsOwnBudgetsAreNotPricedForMoreThanAnySwitchCouldHave() {
     OutlierLimit limit =
         new OutlierLimit(List.of(stats(0, 1L << 40), stats(1, 1_000)), FLEET, DeviceSet.EMPTY);
 

@@ -66,7 +66,8 @@ class LanesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {16, 32, 64})
-  void soDoTheyWithVectorsOfSoManyBytes(int bytes) throws IOException, InterruptedException {
+  void theLoopsKeepTheirContractsWithVectorsOfEachWidth(int bytes)
+      throws IOException, InterruptedException {
     Process jvm =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

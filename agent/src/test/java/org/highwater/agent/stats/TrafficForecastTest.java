@@ -54,7 +54,7 @@ class TrafficForecastTest {
   }
 
   @Test
-  void soIsASurgeOfBytesInAsManyRecords() {
+  void aSurgeOfBytesWithNoMoreRecordsIsToldOnceBeforeItsEpochCloses() {
     run(EPOCH, false, 0);
     forecast.sealed(epochOf(50_000, 5_000));
     assertThat(run(EPOCH + 1, true, 0))

@@ -21,7 +21,7 @@ class ClusterChoiceTest {
   }
 
   @Test
-  void itLeavesOneThatHasLongCeasedToOnlyForOneThatServes() {
+  void aSwitchLeavesAClusterThatHasLongCeasedToServeItOnlyForOneThatDoes() {
     choice.hear(OLD, true, 0);
     choice.hear(NEW, true, ClusterChoice.PATIENCE_MS);
     assertThat(choice.moveIfDue(ClusterChoice.PATIENCE_MS)).isEmpty();
@@ -45,7 +45,7 @@ class ClusterChoiceTest {
   }
 
   @Test
-  void itCarriesOnWithTheSuccessorOfASealedCluster() {
+  void aSwitchCarriesOnWithTheSuccessorOfASealedCluster() {
     choice.hear(OLD, true, 0);
 
     assertThat(

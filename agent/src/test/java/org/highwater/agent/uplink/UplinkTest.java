@@ -94,7 +94,7 @@ class UplinkTest implements Uplink.Owner {
   }
 
   @Test
-  void butNotForOneThatLacksMoreThanTheUplinkCanSendByTheCutoff() {
+  void aSlowHomeIsNotLeftForAStandbyThatLacksMoreThanTheUplinkCanSendByTheCutoff() {
     withholdCreditAtTheClose();
 
     assertThat(second.wasHome).isFalse();

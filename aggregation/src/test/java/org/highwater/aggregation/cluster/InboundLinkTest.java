@@ -15,7 +15,7 @@ class InboundLinkTest {
   private long nowMs;
 
   @Test
-  void neitherABurstNorOneSlowPeerHasItPaced() {
+  void aLinkIsNotPacedForABurstOrForOneSlowPeer() {
     run(1_000, 1_000, 5, 5);
     run(200, 1_000, 60, 60);
     run(1_000, 1_000, 5, 5);
@@ -50,7 +50,7 @@ class InboundLinkTest {
   }
 
   @Test
-  void aQueueThatOverflowsAndLetsLittleThroughIsNot() {
+  void aQueueThatOverflowsAndLetsLittleThroughIsNotTakenForThePathsOwnDelay() {
     run(1_000, 1_000, 5, 5);
     run(300, 1_000, 60, 60);
     for (int i = 0; i < 4; i++) {
@@ -78,7 +78,7 @@ class InboundLinkTest {
   }
 
   @Test
-  void butAFewPromptSwitchesAmongSlowOnesProveNothing() {
+  void aLinkIsPacedThoughAFewSwitchesArePromptAmongSlowOnes() {
     assertThat(isPacedBesideSwitchesDelayedBy(0, 0, 0, 55)).isTrue();
   }
 

@@ -91,7 +91,7 @@ class MembershipViewTest {
   }
 
   @Example
-  void oneThatAsksToStayOutDoesSoUnlessItIsNeeded() {
+  void aCoordinatorThatAsksToStayOutDoesSoUnlessItIsNeeded() {
     LinkState.Builder resting = late("a", "").setAsksFor(Absence.HOLD_DOWN);
 
     assertThat(view("abc", resting)).isEqualTo("bc");
@@ -140,14 +140,14 @@ class MembershipViewTest {
   }
 
   @Example
-  void oneWhoseLogIsStuckIsOutHoweverManyNonVotersAreDown() {
+  void aVoterWhoseLogIsStuckIsOutHoweverManyNonVotersAreDown() {
     assertThat(view("abcx", silent("a", "x").setLog(Log.BEHIND), silent("b", "x"))).isEqualTo("bc");
     assertThat(view("abcxy", silent("a", "xy").setLog(Log.BEHIND), silent("b", "xy")))
         .isEqualTo("bc");
   }
 
   @Example
-  void soIsANonVoterWhoseLogIsStuckWhileAnyOtherIsDown() {
+  void aNonVoterWhoseLogIsStuckIsOutWhileAnyOtherNodeIsDown() {
     assertThat(view("abcxy", silent("a", "y"), silent("x", "y").setLog(Log.BEHIND)))
         .isEqualTo("abc");
     assertThat(view("abcx", silent("a", "c"), silent("x", "c").setLog(Log.BEHIND))).isEqualTo("ab");

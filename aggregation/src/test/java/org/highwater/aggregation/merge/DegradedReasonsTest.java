@@ -33,7 +33,7 @@ class DegradedReasonsTest {
   }
 
   @Test
-  void oneWithFarMoreOfTheErrorThanOfTheTrafficIs() {
+  void aSwitchWithFarMoreOfTheErrorThanOfTheTrafficIsNamed() {
     for (int device = 0; device < 10; device++) {
       declared.add(new Summary(1_000, device == 7 ? 9_000 : 100, 0, 0, 0), device, 1);
     }
@@ -42,7 +42,7 @@ class DegradedReasonsTest {
   }
 
   @Test
-  void soIsOneBesideASwitchThatHasNearlyAllTheTraffic() {
+  void aSwitchWithMostOfTheErrorIsNamedBesideOneWithNearlyAllTheTraffic() {
     ErrorSummary atAnotherCoordinator = new ErrorSummary();
     atAnotherCoordinator.add(new Summary(10, 1 << 20, 0, 0, 0), 2, 1);
     declared.add(new Summary(9_990, 900, 0, 0, 0), 1, 1);

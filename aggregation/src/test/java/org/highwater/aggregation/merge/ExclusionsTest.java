@@ -164,7 +164,7 @@ class ExclusionsTest {
   }
 
   @Test
-  void oneWhoseSamplesAreAllInItsBoundStays() {
+  void aSampledSwitchWhoseSamplesAreAllInItsBoundIsNotLeftOut() {
     start(SHARE, 2);
     FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(ODD, frame));
     frames.open(EPOCH);
@@ -213,7 +213,7 @@ class ExclusionsTest {
   }
 
   @Test
-  void andFromADistinctCountOfSuchAField() {
+  void aSwitchIsMissingFromADistinctCountOfAFieldThatItDidNotSee() {
     oddUnknownFields = UnknownFields.DST_PORT;
     start("'measure': {'distinct': ['dst_port']}, 'threshold': {'absolute': 2000}", 2);
     report(ODD, 1, 0, 1, new Summary(0, 0, 0, 0, 0));

@@ -57,7 +57,7 @@ class KeyFloodTest {
   }
 
   @Test
-  void soItIsInTheLastResort() {
+  void aQueryThatReservedNothingIsOkInsideItsEnvelopeInTheLastResort() {
     addOneInsideItsEnvelopeAndThirtyBeyond();
 
     assertThatOnlyTheFirstIsOk(epoch.mergeAlone(KEYS));

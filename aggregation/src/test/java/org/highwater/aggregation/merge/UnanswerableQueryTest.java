@@ -20,7 +20,7 @@ class UnanswerableQueryTest {
 
   @Test
   @SuppressWarnings("NullAway") // The null is the fault.
-  void soDoesAnException() {
+  void anExceptionDegradesOnlyItsOwnQuery() {
     // It is degraded, and the reason is written from the envelope.
     epoch.envelope = null;
     epoch.add(9.5e9, 10, query -> query.withEpsilon(-1));

@@ -43,26 +43,26 @@ class AwaitedReportsTest {
   }
 
   @Test
-  void oneThatHasLatelyContributedIs() {
+  void aSwitchThatHasLatelyContributedIsAwaited() {
     lastWithBoth = NOW - 9;
     assertThat(isAwaited()).isTrue();
   }
 
   @Test
-  void soIsOneThatIsHeardAgain() {
+  void aSwitchThatIsHeardAgainIsAwaited() {
     heard.set(1);
     assertThat(isAwaited()).isTrue();
   }
 
   @Test
-  void soIsOneWhoseExportsComeNinetySecondsLate() {
+  void aSwitchWhoseExportsComeNinetySecondsLateIsAwaited() {
     lastWithBoth = NOW - 19;
     hold(lastWithBoth);
     assertThat(isAwaited()).isTrue();
   }
 
   @Test
-  void soIsAnyWhileThereAreTooFewAnswersToTell() {
+  void anySwitchIsAwaitedWhileThereAreTooFewAnswersToTell() {
     firstEpoch = NOW - 3;
     assertThat(isAwaited()).isTrue();
   }

@@ -36,7 +36,7 @@ class UnfinishedEpochsTest {
   }
 
   @Test
-  void norDoesAPauseOfThisNode() {
+  void aPauseOfThisNodeUsesUpNoEpochsTime() {
     nowMs = Epochs.startMs(500);
 
     assertThat(runUntil(507, Service.REVISES)).isLessThan(100);

@@ -19,7 +19,7 @@ class CutOffSwitchesTest {
   }
 
   @Test
-  void oneThatLeftBeforeThisNodeStartedIsAwaitedInEveryUnfinishedEpoch() {
+  void aSwitchThatLeftBeforeThisNodeStartedIsAwaitedInEveryUnfinishedEpoch() {
     cutOff.presumeConnected(ids("0-2"));
 
     cutOff.observe(ids("0-1"), 110, true);
@@ -29,7 +29,7 @@ class CutOffSwitchesTest {
   }
 
   @Test
-  void oneThatWasGoneWhileAllAggregatorsWereInReachIsNotAwaited() {
+  void aSwitchThatWasGoneWhileAllAggregatorsWereInReachIsNotAwaited() {
     cutOff.presumeConnected(ids("0-2"));
     for (long epoch = 100; epoch < 104; epoch++) {
       cutOff.observe(ids("0-1"), epoch, true);

@@ -35,7 +35,7 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void soItIsIfTheOthersClockIsAnHourSlow() {
+  void aSwitchThatRunsTwiceIsMissingThoughOneRunsClockIsAnHourSlow() {
     for (int turn = 0; turn < 2; turn++) {
       connect(1, 3_600_000);
       connect(2, 0);
@@ -46,12 +46,12 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void soItIsIfTheTwoHaveNoCoordinatorInCommon() {
+  void aSwitchThatRunsTwiceIsMissingThoughItsRunsHaveNoCoordinatorInCommon() {
     assertThat(isInAnswersAfterConnectingToTwoHomesAs(1, 2)).containsOnly(false);
   }
 
   @Test
-  void oneThatOnlyChangesHomesCounts() {
+  void aSwitchThatOnlyChangesHomesCounts() {
     assertThat(isInAnswersAfterConnectingToTwoHomesAs(1, 1)).containsOnly(true);
   }
 
@@ -63,14 +63,14 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void oneThatOnlyReconnectsCounts() {
+  void aSwitchThatOnlyReconnectsCounts() {
     connect(1, 0);
 
     assertThat(isInAnswersAfterReportOf(connect(1, 0))).containsOnly(true);
   }
 
   @Test
-  void soDoesOneWhosePredecessorsLastWordsArriveLate() {
+  void aRestartedSwitchCountsThoughItsPredecessorsLastWordsArriveLate() {
     connect(1, 8_000);
     connect(2, 0);
     connect(1, 7_000);
@@ -79,7 +79,7 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void soDoesOneThatForecastsFromTheEpochOfItsRestart() {
+  void aSwitchThatForecastsFromTheEpochOfItsRestartCounts() {
     connect(1, status -> status.setRunningMs(60_000).setUnixMs(status.getUnixMs() - 6_000));
     Link second = connect(2, 0);
     StatsMessage.Builder stats =
@@ -91,7 +91,7 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void soDoesOneWhoseRivalHasBeenRevoked() {
+  void aSwitchWhoseRivalHasBeenRevokedCounts() {
     cluster.connectHostile(BigInteger.TWO, 2);
     cluster.run(50);
     Catalog was = cluster.catalog;
@@ -104,7 +104,7 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void itIsMissingIfTheOtherIsFirstHeardAfterTheCloseButBeganBefore() {
+  void aSwitchIsMissingIfItsRivalIsFirstHeardAfterTheCloseButBeganBefore() {
     cluster.run(1_000);
     connect(1, status -> status.setRunningMs(60_000));
 
@@ -112,7 +112,7 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void andIfARivalThatWasSilentSpeaksAgain() {
+  void aSwitchIsMissingIfARivalThatWasSilentSpeaksAgain() {
     assertThat(isInAnswersAfterReportOf(connect(2, status -> status.setHasRival(true))))
         .containsOnly(false);
     connect(1, status -> status.setRunningMs(60_000));
@@ -143,7 +143,7 @@ class DuplicateSwitchTest {
   }
 
   @Test
-  void oneThatHasOutlivedItsRivalRestartsAsAnyOther() {
+  void aSwitchThatHasOutlivedItsRivalRestartsAsAnyOther() {
     connect(2, status -> status.setHasRival(true));
     cluster.run(35_000);
     connect(2, 0);

@@ -33,7 +33,7 @@ class RevokedSwitchTest {
   }
 
   @Test
-  void norDoTheyKeepItsReplacementOut() {
+  void aRevokedSwitchsFramesDoNotKeepItsReplacementOut() {
     // As many runs as are held of one switch.
     for (int incarnation = 2; incarnation < 6; incarnation++) {
       sealWithFalseSlack(incarnation);

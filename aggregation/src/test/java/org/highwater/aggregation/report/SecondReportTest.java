@@ -25,7 +25,7 @@ class SecondReportTest {
   }
 
   @Test
-  void norDoesItAmongThreeNodes() {
+  void aSecondReportKeepsNoLateSwitchOutOfARevisionAmongThreeNodes() {
     ReportNodeFixture cluster = new ReportNodeFixture(THREE);
     reportAtTheSecondNode(cluster);
     reportAgainAtTheFirst(cluster);
@@ -44,7 +44,7 @@ class SecondReportTest {
   }
 
   @Test
-  void norDoesASecondReportAfterThatRestart() {
+  void aSecondReportAfterARestartOfTheFirstHomeKeepsNoLateSwitchOut() {
     ReportNodeFixture cluster = new ReportNodeFixture(THREE);
     reportAtTheSecondNode(cluster);
     cluster.restart("b");

@@ -32,7 +32,7 @@ class StaleParticipantTest {
   }
 
   @Test
-  void norUntilBothKnowOfAChangeOfTheFleetBeforeTheClose() {
+  void noAnswerComesUntilBothParticipantsKnowOfAChangeOfTheFleetBeforeTheClose() {
     mergeWith(fleetChangedAt(Epochs.closeMs(FuzzTargets.EPOCH) - 1));
 
     assertThat(cluster.answers).isEmpty();
@@ -41,7 +41,7 @@ class StaleParticipantTest {
   }
 
   @Test
-  void notEvenIfAnotherFollowedTheClose() {
+  void noAnswerComesUntilBothKnowOfAChangeOfTheFleetThoughAnotherFollowedTheClose() {
     long closeMs = Epochs.closeMs(FuzzTargets.EPOCH);
     mergeWith(fleetChangedAt(closeMs - 1, closeMs));
     assertThat(cluster.answers).isEmpty();

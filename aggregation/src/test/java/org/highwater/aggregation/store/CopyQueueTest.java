@@ -46,13 +46,13 @@ class CopyQueueTest {
   }
 
   @Test
-  void aBusierOneHasItsFirstFramesCopiedAsTheyComeAndItsLastHeldBack() {
+  void aBusierSwitchHasItsFirstFramesCopiedAsTheyComeAndItsLastHeldBack() {
     afterAnEpochOf(30);
     assertThat(send(queue, 30)).startsWith(1, 2, 3).endsWith(22, 23, 23, 23, 23, 23, 23, 23, 23);
   }
 
   @Test
-  void oneThatFillsItsUplinkHasNothingHeldBackEvenIfItWasLight() {
+  void aSwitchThatFillsItsUplinkHasNothingHeldBackEvenIfItWasLight() {
     afterAnEpochOf(1);
     assertThat(send(queue, 50)).startsWith(0, 0).endsWith(45, 46, 47, 48, 49, 50);
   }

@@ -140,7 +140,7 @@ class TunerTest {
   }
 
   @Test
-  void norDoManySmallClaims() {
+  void manySmallFalseClaimsRaiseNoLowerBound() {
     tellAll(device -> traffic(EACH));
     for (int i = 0; i < 10_000; i++) {
       home.hearSwitch(LIAR, traffic(EACH / 2));
@@ -164,7 +164,7 @@ class TunerTest {
   }
 
   @Test
-  void soIsOneThatClaimsMoreThanTheFleetAndSendsNoStats() {
+  void aSwitchThatClaimsMoreThanTheFleetAndSendsNoStatsIsNamedAsImplausible() {
     runEpochs(6, ABSURD, -1);
 
     assertThat(home.implausible()).containsOnlyKeys(LIAR);

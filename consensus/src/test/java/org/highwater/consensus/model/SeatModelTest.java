@@ -34,7 +34,7 @@ class SeatModelTest {
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void norDoesARandomOneWithMoreFaults(int seats) {
+  void noRandomHistoryWithManyFaultsLosesData(int seats) {
     Bounds bounds =
         Bounds.parse(
             "seats="

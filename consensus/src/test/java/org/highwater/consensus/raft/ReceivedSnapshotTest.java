@@ -27,20 +27,20 @@ class ReceivedSnapshotTest {
   @TempDir Path directory;
 
   @Test
-  void oneOfTheSameCommandsIsTaken() throws IOException {
+  void aSnapshotOfTheSameCommandsIsTaken() throws IOException {
     RatisStateMachine machine = receiving(digestOf("same"), digestOf("same").trail());
     machine.pause();
     assertThat(machine.getLifeCycleState()).isEqualTo(LifeCycle.State.PAUSED);
   }
 
   @Test
-  void oneOfOtherCommandsIsRefused() throws IOException {
+  void aSnapshotOfOtherCommandsIsRefused() throws IOException {
     assertThatThrownBy(receiving(digestOf("other"), digestOf("same").trail())::pause)
         .hasMessageContaining("other entries");
   }
 
   @Test
-  void unlessThisDiskHasNothingLeftToLose() throws IOException {
+  void aSnapshotOfOtherCommandsIsTakenIfThisDiskHasNothingLeftToLose() throws IOException {
     RatisStateMachine machine = receiving(digestOf("other"), new Trail());
     machine.pause();
     assertThat(machine.getLifeCycleState()).isEqualTo(LifeCycle.State.PAUSED);

@@ -81,7 +81,7 @@ class ScriptedFaultsTest {
   }
 
   @Test
-  void unlessTheirMarksShowThatTheLastDiskHasAllThatWasSaved() {
+  void mostDisksLostNeedNoOperatorIfTheirMarksShowThatTheLastDiskHasAllThatWasSaved() {
     cluster.isolate(a);
     cluster.isolate(b);
     cluster.run(1_000);
@@ -329,7 +329,7 @@ class ScriptedFaultsTest {
   }
 
   @Test
-  void norDoThreeOldDisksThatHearASwitch() {
+  void threeOldDisksWaitWhenASwitchKnowsOfLaterSavedEntries() {
     replaceBAndRebootTheFirstThree(a.disk, false);
     assertWaits(c, "which switch 0 knows to be saved");
   }

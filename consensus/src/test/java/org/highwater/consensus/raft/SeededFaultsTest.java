@@ -56,7 +56,7 @@ class SeededFaultsTest {
   /** K-22 showed with these seeds. */
   @ParameterizedTest
   @ValueSource(ints = {200, 2377, 3578})
-  void norWhenTheOnlyWitnessOfAReplacementLosesItsDisk(int seed) {
+  void receiptsHoldUpNoClusterWhoseOnlyWitnessOfAReplacementLosesItsDisk(int seed) {
     assertThatCode(new Campaign(new SimulatedCluster(2, seed), false)::run)
         .doesNotThrowAnyException();
   }

@@ -76,7 +76,7 @@ class TwoPollsTest {
   }
 
   @Test
-  void itEntersTheHighestTermHeardWithItsVoteSpent() throws IOException {
+  void aRecoveringNodeEntersTheHighestTermHeardWithItsVoteSpent() throws IOException {
     machineOfB.vote(99, "");
     a.poll(b, c);
     a.poll(b, c);

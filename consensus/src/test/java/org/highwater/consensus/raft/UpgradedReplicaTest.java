@@ -22,7 +22,7 @@ class UpgradedReplicaTest {
   private final byte[] barrier = new LogDigest().barrier();
 
   @Test
-  void thoseThatBeginAtOtherEntriesAgreeFromTheFirstBarrierOn() throws IOException {
+  void replicasThatBeginAtOtherEntriesAgreeFromTheFirstBarrierOn() throws IOException {
     assertThat(upgraded(0, "old", "old", "barrier", "same", "barrier", "same").claim())
         .isPresent()
         .isEqualTo(upgraded(2, "barrier", "same", "barrier", "same").claim());
@@ -35,7 +35,7 @@ class UpgradedReplicaTest {
   }
 
   @Test
-  void beforeItTheyClaimNothing() throws IOException {
+  void upgradedReplicasClaimNothingBeforeTheFirstBarrier() throws IOException {
     assertThat(upgraded(2, "old").claim()).isEmpty();
   }
 

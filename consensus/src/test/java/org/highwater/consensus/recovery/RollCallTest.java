@@ -96,7 +96,7 @@ class RollCallTest {
 
   /** O-301. */
   @Test
-  void orADamagedDisk() {
+  void aWaitNamesTheNewestLogThoughItsDiskIsDamaged() {
     NodeStatus a = starting("a", 7);
     assertWaits(
         "on b, up to entry 8 of term 8, though its disk is damaged",

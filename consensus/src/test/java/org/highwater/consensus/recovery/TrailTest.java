@@ -55,7 +55,7 @@ class TrailTest {
   }
 
   @Test
-  void soDoesALaterTermOnAShorterLog() {
+  void aLaterTermOnAShorterLogContradictsTheCluster() {
     Trail alone = go(common(), 5, 11, 20, 1);
     Trail cluster = go(go(common(), 2, 11, 50, 0), 3, 51, 60, 0);
     assertThat(alone.contradicts(cluster.claim().orElseThrow())).isTrue();
@@ -63,12 +63,12 @@ class TrailTest {
   }
 
   @Test
-  void andRecentCommandsWithinOneLeadersTerm() {
+  void otherRecentCommandsWithinOneLeadersTermAreAContradiction() {
     assertThat(go(common(), 1, 11, 20, 1).contradicts(go(common(), 1, 11, 30, 0))).isTrue();
   }
 
   @Test
-  void andACommandWhereThisNodeAppliedNone() {
+  void aCommandWhereThisNodeAppliedNoneIsAContradiction() {
     Trail alone = common();
     alone.pass(12);
     assertThat(alone.contradicts(go(common(), 2, 12, 12, 0).claim().orElseThrow())).isTrue();
@@ -88,7 +88,7 @@ class TrailTest {
   /** L-963. Raft's own entries lie where the lost commands did. */
   @ParameterizedTest(name = "the old log grows to entry {0}")
   @ValueSource(longs = {100, 10_000})
-  void soDoesOneForATermsLastCommandsAfterASnapshot(long end) {
+  void aReceiptForATermsLastCommandsShowsAnotherLogAfterASnapshot(long end) {
     Trail own = fromSnapshot(go(common(), 2, 15, end, 0));
     assertThat(own.lacks(receiptOf(go(common(), 1, 11, 12, 0)))).isTrue();
     assertThat(own.lacks(receiptOf(common()))).isFalse();
@@ -96,7 +96,7 @@ class TrailTest {
 
   /** L-963. */
   @Test
-  void andOneWhoseTermBeganAlike() {
+  void aReceiptWhoseTermBeganAlikeShowsAnotherLogAfterASnapshot() {
     Trail own = fromSnapshot(go(common(), 2, 11, 100, 0));
     assertThat(own.lacks(receiptOf(go(go(common(), 2, 11, 15, 0), 2, 16, 20, 1)))).isTrue();
     assertThat(own.lacks(receiptOf(go(common(), 2, 11, 20, 0)))).isFalse();

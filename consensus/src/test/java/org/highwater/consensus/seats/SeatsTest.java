@@ -29,7 +29,7 @@ class SeatsTest {
   }
 
   @Test
-  void norDoesDriftOrAClockThatIsSlewedOrAShortStop() {
+  void driftASlewedClockOrAShortStopEndsNoRun() {
     long lostMs = 0;
     for (; lostMs < 10_000; lostMs += 20) {
       nowMs += 200;

@@ -264,7 +264,8 @@ class LogDiskTest {
   }
 
   @Test
-  void soDoesOneWhoseLaterSectorsReachedTheDiskFirst() throws IOException {
+  void aWriteWhoseLaterSectorsReachedTheDiskFirstCostsOnlyTheUnfinishedEntries()
+      throws IOException {
     Path segment = writeOpenSegment(200);
     byte[] content = Files.readAllBytes(segment);
     Arrays.fill(content, 1_024, 1_536, (byte) 0);

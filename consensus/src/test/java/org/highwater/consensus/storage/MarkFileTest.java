@@ -73,7 +73,7 @@ class MarkFileTest {
   }
 
   @Test
-  void norDoesADiskWhichCouldBePutBackWithIt(@TempDir Path other) throws IOException {
+  void aDiskThatCouldBePutBackWithTheMarkHoldsNoMark(@TempDir Path other) throws IOException {
     Path copy = Files.copy(path, other.resolve("a.mark"));
     assertThat(read(copy).isPresent()).isEqualTo(Files.getFileStore(other).type().equals("tmpfs"));
   }

@@ -39,7 +39,7 @@ class FixedSeatsIT {
    * log, and says so.
    */
   @Test
-  void unlessAllThreeHaveRebootedAndThenBothLogsAreKept() throws Exception {
+  void bothLogsAreKeptIfThreeRebootedMachinesReviveTheirOldOne() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       List<Node> first = startThreeOldOrEmptyDisks(cluster, Node::powerOff);
       for (int i = 0; i < 20; i++) {

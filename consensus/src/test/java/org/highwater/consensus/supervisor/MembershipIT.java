@@ -222,7 +222,7 @@ class MembershipIT {
   }
 
   @Test
-  void norDoesOneThatHasYetToCatchUp() throws Exception {
+  void aNodeThatHasYetToCatchUpDoesNotKeepALeadThatItWins() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node sound = cluster.leader();
       List<Node> jammed = cluster.others(sound);

@@ -60,7 +60,7 @@ class MovedVoterIT {
 
   /** D-3. The voter that wakes first has heard nobody lately, and says so to the old machine. */
   @Test
-  void itKeepsItsSeatThoughItWakesLast() throws Exception {
+  void aMovedVoterKeepsItsSeatThoughItWakesLast() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node a = cluster.nodes.get(0);
       Node old = cluster.nodes.get(2);
@@ -80,7 +80,7 @@ class MovedVoterIT {
 
   /** L-32. The voter is away from the newcomer's admission on, and so misses all that it saves. */
   @Test
-  void evenWithAVoterThatMissedTheMove() throws Exception {
+  void anOldMachineMakesNoMajorityWithAVoterThatMissedTheMove() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node a = cluster.nodes.get(0);
       Node b = cluster.nodes.get(1);
@@ -126,7 +126,7 @@ class MovedVoterIT {
 
   /** PF-302. */
   @Test
-  void itKeepsItsSeatThroughALongRebootBesideItsOldMachine() throws Exception {
+  void aMovedVoterKeepsItsSeatThroughALongRebootBesideItsOldMachine() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node old = cluster.nodes.get(2);
       old.kill();

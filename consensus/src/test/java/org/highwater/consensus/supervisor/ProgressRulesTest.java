@@ -66,7 +66,7 @@ class ProgressRulesTest {
   }
 
   @Test
-  void soDoesOneThatAppliesNothing() {
+  void aLeaderThatAppliesNothingAsksForASuccessorAndStepsDownIfThatFails() {
     committed++;
     assertThat(idle(3_200)).containsExactly(Verdict.SLOW, Verdict.STUCK);
   }

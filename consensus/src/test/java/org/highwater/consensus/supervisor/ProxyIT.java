@@ -28,7 +28,7 @@ class ProxyIT {
 
   /** L-26. */
   @Test
-  void norIsThatOfOneWhichKeepsPorts() throws Exception {
+  void theEndOfAProxyThatKeepsPortsIsNotTakenForACrash() throws Exception {
     loseADiskAfterACut(true);
   }
 

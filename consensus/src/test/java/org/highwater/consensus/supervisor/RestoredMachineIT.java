@@ -34,7 +34,7 @@ class RestoredMachineIT {
 
   /** L-24. No hypervisor tells of it, and only c's mark has kept b's time. */
   @Test
-  void soDoesOneThatOnlyItsMonotonicClockGivesAway() throws Exception {
+  void aRestoredMachineThatOnlyItsMonotonicClockGivesAwayRecoversBeforeItVotes() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       long snapshotMs = saveMoreInALaterLifeOfB(cluster);
       cluster.nodes.get(1).loseTime(Clock.SYSTEM.monotonicMs() - snapshotMs);

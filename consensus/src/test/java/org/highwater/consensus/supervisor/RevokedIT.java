@@ -24,7 +24,7 @@ class RevokedIT {
   Path directory;
 
   @Test
-  void itCountsForNothingWithThoseThatHeardEvenAfterTheyReboot() throws Exception {
+  void aRevokedCoordinatorCountsForNothingWithThoseThatHeardEvenAfterTheyReboot() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node a = cluster.nodes.get(0);
       Node b = cluster.nodes.get(1);
@@ -52,7 +52,7 @@ class RevokedIT {
   }
 
   @Test
-  void oneThatIsForcedToStartMisleadsNoDisk() throws Exception {
+  void aRevokedCoordinatorThatIsForcedToStartMisleadsNoDisk() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node a = cluster.nodes.get(0);
       Node b = cluster.nodes.get(1);
@@ -94,7 +94,7 @@ class RevokedIT {
   }
 
   @Test
-  void norDoesItMakeAMajorityWithAnOldOrEmptyDisk() throws Exception {
+  void aRevokedCoordinatorMakesNoMajorityWithAnOldOrEmptyDisk() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node sound = cluster.nodes.get(0);
       Node unaware = cluster.nodes.get(1);

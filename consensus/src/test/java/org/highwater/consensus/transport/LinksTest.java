@@ -118,7 +118,7 @@ class LinksTest {
   /** K-38. */
   @Test
   @Tag("slow")
-  void soDoesAnExpiry() throws Exception {
+  void aCertificatesExpiryEndsAnOpenConnection() throws Exception {
     Credentials client =
         authority.validFor(Duration.ofSeconds(15)).issueCoordinator("client", List.of(), directory);
     try (Links links = connect(client, address)) {
@@ -184,7 +184,7 @@ class LinksTest {
   }
 
   @Test
-  void norIsItSentUnderTheNextRun() throws Exception {
+  void aReplyIsNotSentUnderTheRunAfterTheOneThatWasAsked() throws Exception {
     assertReplyFailsAfter(() -> serverSeats.claim("here:1", new Random(1)), "has ended");
   }
 

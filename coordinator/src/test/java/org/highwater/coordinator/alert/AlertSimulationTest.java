@@ -52,7 +52,7 @@ class AlertSimulationTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void soTheyDoByTheSwitchesStatistics(int seed) {
+  void alertsAndRoutesFollowTheTrueTrafficByTheSwitchesStatistics(int seed) {
     simulate(seed, true);
   }
 

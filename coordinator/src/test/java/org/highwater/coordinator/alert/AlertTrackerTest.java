@@ -96,7 +96,7 @@ class AlertTrackerTest {
   }
 
   @Test
-  void soItIsFromAnswersThatMayStillBeRevised() {
+  void aKeyThatRevisableAnswersListAfterALongGapIsANewIncident() {
     AlertTracker tracker = firingBeforeAGapOf(3);
     Answer first = answer(5, Status.OK, IntStream.of(53));
     Answer second = answer(6, Status.OK, IntStream.of(53));
@@ -120,12 +120,12 @@ class AlertTrackerTest {
   }
 
   @Test
-  void itStaysInDoubtWheneverItsSwitchIsMissing() {
+  void anAlertStaysInDoubtWheneverItsSwitchIsMissing() {
     assertNoNewsWhileItsSwitchComesAndGoes(new ListedKey(List.of(53), 2, 0, 3));
   }
 
   @Test
-  void soItDoesIfItIsNeverListedForLongEnough() {
+  void anAlertStaysInDoubtIfItsKeyIsNeverListedForLongEnough() {
     assertNoNewsWhileItsSwitchComesAndGoes(new ListedKey(List.of(53), 2, 1, 3));
   }
 
@@ -147,7 +147,7 @@ class AlertTrackerTest {
   }
 
   @Test
-  void oneThatIsNotListedThenIsResolvedAtOnce() {
+  void anAlertWhoseKeyIsNotListedAfterALongGapIsResolvedAtOnce() {
     assertThat(
             firingBeforeAGapOf(3).accept(answer(5, Status.OK, IntStream.empty()), DeviceSet.EMPTY))
         .extracting(Alert::state)
@@ -300,7 +300,7 @@ class AlertTrackerTest {
   }
 
   @Test
-  void soDoThoseOfALateRevision() {
+  void aLateRevisionsKeysBeyondTheLimitShareOneAlert() {
     AlertTracker tracker = tracker();
     acceptUntil(tracker, 10, 0);
     assertThat(reviseLate(tracker, 0, 150)).hasSize(101).containsOnlyOnce("too_many_keys");
@@ -339,7 +339,7 @@ class AlertTrackerTest {
   }
 
   @Test
-  void norForKeysWhoseOwnAlertsHaveEnded() {
+  void aLateRevisionRaisesNoSharedAlertForKeysWhoseOwnAlertsHaveEnded() {
     AlertTracker tracker = tracker();
     acceptUntil(tracker, 2, 60);
     acceptUntil(tracker, 5, 0);

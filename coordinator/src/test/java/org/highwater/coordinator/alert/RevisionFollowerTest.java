@@ -162,7 +162,7 @@ class RevisionFollowerTest {
   }
 
   @Test
-  void soItIsIfTheyComeNinetySecondsLate() {
+  void aKeyThatOnlyRevisionsListIsOneIncidentThoughTheyComeNinetySecondsLate() {
     delayEpochs = 18;
     published.enter(lateSwitch().setWaitsForExports(true));
     assertThat(newsOf(ABSOLUTE, ".".repeat(50), ".".repeat(22) + "xxxxxx" + ".".repeat(22)))
@@ -278,7 +278,7 @@ class RevisionFollowerTest {
   }
 
   @Test
-  void norIfItsLateEndIsLongerThanTheHoldDown() {
+  void aFloodsLateEndRaisesNoSecondIncidentThoughItIsLongerThanTheHoldDown() {
     RevisionFollower follower = afterAFloodIn(0, 1);
     for (int epoch = 2; epoch <= 5; epoch++) {
       assertThat(publish(follower, answer(epoch, 1, "0-1", 100, 200))).isEmpty();
@@ -286,7 +286,7 @@ class RevisionFollowerTest {
   }
 
   @Test
-  void norIfItsLateBeginningIs() {
+  void aFloodsLateBeginningRaisesNoSecondIncidentThoughItIsLongerThanTheHoldDown() {
     RevisionFollower follower = afterAFloodIn(4, 5);
     for (int epoch = 0; epoch <= 3; epoch++) {
       assertThat(publish(follower, answer(epoch, 1, "0-1", 100, 200))).isEmpty();
@@ -294,7 +294,7 @@ class RevisionFollowerTest {
   }
 
   @Test
-  void norIfItsLateEndIsSoRecentThatItsHoldDownWouldStillRun() {
+  void aFloodsLateEndRaisesNoSecondIncidentThoughItsHoldDownWouldStillRun() {
     RevisionFollower follower = afterAFloodIn(5, 6);
     assertThat(publish(follower, answer(7, 1, "0-1", 100, 200))).isEmpty();
     assertThat(publish(follower, answer(8, 1, "0-1", 100, 200))).isEmpty();
@@ -302,7 +302,7 @@ class RevisionFollowerTest {
   }
 
   @Test
-  void butAFloodThatGoesOnAtTheLateSwitchIsRaisedByItsNextEpoch() {
+  void aFloodThatGoesOnAtALateSwitchIsRaisedByItsNextEpoch() {
     RevisionFollower follower = afterAFloodIn(5, 6);
     publish(follower, answer(7, 1, "0-1", 100, 200));
     publish(follower, answer(9, 0, "0", 100, 0));

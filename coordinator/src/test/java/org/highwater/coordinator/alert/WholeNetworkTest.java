@@ -358,7 +358,7 @@ class WholeNetworkTest {
   }
 
   @Test
-  void norIsItBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes() {
+  void aSwitchIsNotBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes() {
     ModelNetwork network = network("30%", epoch -> 20);
     for (long epoch = 0; epoch < 120; epoch++) {
       network.noteStats(1, epoch, epoch <= 40 ? 400 : 0);
@@ -368,7 +368,7 @@ class WholeNetworkTest {
   }
 
   @Test
-  void norAfterItAndTheCoordinatorHaveRestarted() {
+  void aMissingSwitchIsNotBelievedToCarryNothingAfterItAndTheCoordinatorRestart() {
     ModelNetwork network = network("30%", epoch -> 20);
     network.noteStats(1, 0, 400);
     network.report(0, 40, WITHOUT_BUSIEST);
@@ -435,7 +435,7 @@ class WholeNetworkTest {
   }
 
   @Test
-  void norDoesItResolveAFloodWhoseSwitchReturnsLast() {
+  void aLongOutageDoesNotResolveAFloodWhoseSwitchReturnsLast() {
     ModelNetwork network = network("100", epoch -> 200);
     network.report(0, 9, "0-3");
     for (long epoch = 10; epoch < 100; epoch++) {
@@ -447,7 +447,7 @@ class WholeNetworkTest {
   }
 
   @Test
-  void norDoEpochsThatAForcedStartTookOutOfAWindow() {
+  void epochsThatAForcedStartTookOutOfAWindowDoNotResolveAFlood() {
     ModelNetwork network = network("2000 OVER 1m", epoch -> epoch < 50 ? 200 : 0);
     network.rule.setHoldDownEpochs(8);
     network.report(0, 19, "0-3");

@@ -404,7 +404,7 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
-  void soDoesOneThatMayHoldALeaseWhichNoBackupEnds() throws Exception {
+  void aDestinationStaysWhileItMayHoldALeaseThatNoBackupEnds() throws Exception {
     String url = "http://127.0.0.1:" + webhook.getAddress().getPort() + "/secret";
     a.send(Node.ADMIN, "PUT", NOC, "{\"kind\": \"alertmanager\", \"url\": \"" + url + "\"}");
     a.send(Node.ADMIN, "POST", RULES, RULE);
@@ -430,7 +430,7 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
-  void oneThatAcceptsNothingCanBeRemoved() throws Exception {
+  void aDestinationThatAcceptsNothingCanBeRemoved() throws Exception {
     webhookStatus = 500;
     a.send(Node.ADMIN, "POST", RULES, RULE);
     try (Alerter leader = lead(a, true)) {

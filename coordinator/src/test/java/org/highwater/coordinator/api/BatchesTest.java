@@ -205,7 +205,7 @@ class BatchesTest extends TwoNodes {
   }
 
   @Test
-  void norDoSubmissionsThatWaitDelayACancel() throws Exception {
+  void submissionsThatWaitForTheirTurnDelayNoCancel() throws Exception {
     a.submit();
     List<String> owners =
         IntStream.range(0, 12)

@@ -65,7 +65,8 @@ class DeliveryTest extends TwoNodes {
   }
 
   @Test
-  void soDoesTheReplyForAListThatTakesSecondsToSend() throws InterruptedException {
+  void theReplyForAListThatTakesSecondsToSendNamesTheEpochFromWhichItReallyHolds()
+      throws InterruptedException {
     put("zenith");
     Random random = new Random(1);
     StringJoiner entries = new StringJoiner(",", "{\"entries\": {", "}}");

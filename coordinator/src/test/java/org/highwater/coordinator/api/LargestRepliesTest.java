@@ -164,7 +164,7 @@ class LargestRepliesTest {
   }
 
   @Test
-  void soDoItsWriters() throws Exception {
+  void writersOfALargeListWaitOnlyForEachOther() throws Exception {
     ObjectNode list = largeList();
     AtomicBoolean read = new AtomicBoolean();
     try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -200,7 +200,7 @@ class LargestRepliesTest {
   }
 
   @Test
-  void andOnlyFourHistories() throws Exception {
+  void onlyFourHistoriesAreBuiltAtOnce() throws Exception {
     long first = node.submit().number("first_epoch");
     fleet.nowMs = Epochs.closeMs(first);
     node.publish(List.of(Samples.answer(1, first, 0, "0-15", 20_000)));

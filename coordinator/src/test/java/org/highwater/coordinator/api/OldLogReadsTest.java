@@ -45,7 +45,7 @@ class OldLogReadsTest extends TwoNodes {
   }
 
   @Test
-  void answersThatCannotChangeDoNot() {
+  void answersThatCannotChangeAreServedAtOnce() {
     assertReads(200, ANSWERS + "/" + epoch, ANSWERS + "?to_epoch=" + epoch);
     while (a.backend.state().answers().finalizedBelowEpoch() <= epoch) {
       passEpochs(1);
@@ -57,7 +57,7 @@ class OldLogReadsTest extends TwoNodes {
   }
 
   @Test
-  void norDoesWhatAnOperatorNeedsToEndTheWait() {
+  void whatAnOperatorNeedsToEndTheWaitIsServedAtOnce() {
     assertReads(
         200,
         "/v1/status",

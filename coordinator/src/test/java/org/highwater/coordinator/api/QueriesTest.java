@@ -300,7 +300,8 @@ class QueriesTest extends TwoNodes {
 
   /** The thread that refreshes the snapshot is held up for good, as soon as it reads the plan. */
   @Test
-  void soItIsHoweverLongARefreshTakes() throws InterruptedException {
+  void aSwitchThatBeginsToSampleIsKnownWithinAnEpochHoweverLongARefreshTakes()
+      throws InterruptedException {
     Query query = QueryText.parse(TEXT);
     Catalog catalog = a.backend.state().catalog();
     AtomicBoolean slow = new AtomicBoolean();

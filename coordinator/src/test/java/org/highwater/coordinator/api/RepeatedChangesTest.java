@@ -64,7 +64,7 @@ class RepeatedChangesTest extends TwoNodes {
   }
 
   @Test
-  void soDoesOneThatTheFirstAttemptOvertakes() {
+  void aRetryThatTheFirstAttemptOvertakesGetsItsQueryDespiteARenamedSwitch() {
     rename("{'1': 'x'}");
     b.log().beforeAppend =
         () -> {

@@ -52,7 +52,7 @@ class StreamsTest extends TwoNodes {
   }
 
   @Test
-  void oneThatResumesAfterAForcedStartIsToldOfTheGap() throws IOException {
+  void aStreamThatResumesAfterAForcedStartIsToldOfTheGap() throws IOException {
     publish(first, 1);
     long lastId;
     try (Follower open = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
@@ -69,7 +69,7 @@ class StreamsTest extends TwoNodes {
   }
 
   @Test
-  void oneThatAsksForTheAnswersThatSurvivedAForcedStartGetsAll() throws IOException {
+  void aStreamThatAsksForTheAnswersThatSurvivedAForcedStartGetsAll() throws IOException {
     for (int epoch = 0; epoch < 40; epoch++) {
       publish(first + epoch, 2_000);
     }

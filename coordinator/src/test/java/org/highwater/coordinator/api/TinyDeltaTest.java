@@ -14,7 +14,7 @@ class TinyDeltaTest extends TwoNodes {
 
   @Test
   @ExpectedToFail(value = "K-302: any delta is admitted", withExceptions = AssertionError.class)
-  void oneThatItCannotIsRefused() {
+  void aDeltaThatTheSecretCannotSupportIsRefused() {
     assertThat(submitWith("1e-30")).isEqualTo(422);
   }
 

@@ -195,7 +195,7 @@ class IncidentTrackerTest {
   }
 
   @Test
-  void oneThatSpreadsWidensItsTargetAtAnyRate() {
+  void anAttackThatSpreadsWidensItsTargetAtAnyRate() {
     keys = List.of("dst_ip/30");
     run(2, new Flood("198.18.16.0/28", 8_000));
     run(2, new Flood("198.18.16.0/27", 3_200));
@@ -232,7 +232,7 @@ class IncidentTrackerTest {
   }
 
   @Test
-  void itStartsWithAnEarlyAlertWhoseAnswerLackedTheSwitch() {
+  void anIncidentStartsWithAnEarlyAlertWhoseAnswerLackedTheSwitch() {
     keys = List.of("dst_ip");
     long noticed = epoch;
     firing.put(

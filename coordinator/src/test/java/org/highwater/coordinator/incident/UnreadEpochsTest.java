@@ -74,7 +74,7 @@ class UnreadEpochsTest {
   }
 
   @Test
-  void aQueryThatHasEndedIsNot() {
+  void aQueryThatHasEndedIsNotWaitedFor() {
     epoch = Math.max(epoch, replica.cancel(2).lastEpoch() + 1);
     assertThat(take(afterTheFirstAnswer(), 0)).hasSize(1);
   }

@@ -27,7 +27,7 @@ class NamesCsvTest {
   }
 
   @Test
-  void norDoesTheWayThatItsAccentsAreEncoded() throws IOException {
+  void theEncodingOfItsAccentsDoesNotSplitALabel() throws IOException {
     assertThat(read("::1,Te\u0301le\u0301\n::2,Télé\n").values()).containsExactly("Télé", "Télé");
   }
 

@@ -75,7 +75,8 @@ class DistinctBoundTest {
   /** The shares are worked out here from the cells themselves, and the total from the reports. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theSameHoldsBehindALossyFilter(boolean withThreshold) {
+  void aKeyJustOutsideAnIntervalIsAsUnlikelyAsDeltaRequiresBehindALossyFilter(
+      boolean withThreshold) {
     PairSampling sampling = PairSampling.LOSSY;
     SplittableRandom random = new SplittableRandom(2);
     DoubleSummaryStatistics used = new DoubleSummaryStatistics();

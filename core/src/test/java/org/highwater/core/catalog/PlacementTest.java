@@ -36,7 +36,8 @@ class PlacementTest {
   }
 
   @Property(seed = "1")
-  void soAreThoseOfALargeFleetButForChance(@ForAll @IntRange(min = 2, max = 12) int count) {
+  void aLostCoordinatorsSwitchesInALargeFleetAreSpreadEvenlyButForChance(
+      @ForAll @IntRange(min = 2, max = 12) int count) {
     Placement placement = of(count);
     double each = 20_000.0 / (count * (count - 1));
     Map<List<String>, Long> byHomeAndHeir =

@@ -214,7 +214,7 @@ class InsideEnvelopeTest {
   @ExpectedToFail(
       value = "K-12: admission allows only for a little more than the recent loss of samples",
       withExceptions = AssertionError.class)
-  void norDoesOneThatBeginsToLoseSamples() {
+  void aRouterThatBeginsToLoseSamplesDegradesNothing() {
     inputRate = 1_000;
     admit(1, id -> samples(50_000), Stream.of("SELECT src_ip HAVING SUM(packets) > 5% WITHIN 40%"));
     lostSamples = 4_000;
@@ -300,7 +300,7 @@ class InsideEnvelopeTest {
   @ExpectedToFail(
       value = "Q-9: under a full plan, switches of a large fleet count on each other's traffic",
       withExceptions = AssertionError.class)
-  void soAreSharesThatLeaveNothingSpare() {
+  void sharesThatLeaveNothingSpareAreAnsweredAsAskedWhenMostOfALargeFleetIsLost() {
     loseMostOfALargeFleet(withOwnFilters("SUM(bytes) > 0.5% WITHIN 10%").limit(30));
   }
 
@@ -482,7 +482,7 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  void norDoSoManyThatTheyFillTheSample() {
+  void smallFlowsThatFillTheSampleDoNotLowerThePriceOfAWindow() {
     assertWindowCostsAsMuchBeside(2_000_000);
   }
 

@@ -81,7 +81,7 @@ class OutdatedReportsTest {
   }
 
   @Test
-  void oneThatFellFarWidensOnlyTheRevision() {
+  void aThresholdThatFellFarWidensOnlyTheRevision() {
     scan(0, 1, 1_000);
     Plan old = planOf(SCANS);
 

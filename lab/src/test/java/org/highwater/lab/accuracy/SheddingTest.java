@@ -83,7 +83,7 @@ class SheddingTest {
   }
 
   @Test
-  void soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount() {
+  void aBystanderThatBeginsAfterALateBurstHasTurnedFromCountToCountIsAnsweredAsAsked() {
     aBystanderIsAnsweredAsAskedThoughAllItsPairsFollowTheBurst(16, 3_500);
   }
 

@@ -61,7 +61,7 @@ class ShortOfTimeTest {
   }
 
   @Test
-  void soDoDistinctCountsWhoseFewPairsKeepComing() {
+  void distinctCountsWhoseFewPairsKeepComingGiveWayAndTheBystanderDoesNot() {
     List<Answer> answers = play(plan(COUNT, SMALL), 350, 0);
 
     assertThat(lateMs).isLessThan(MOST_LATE_MS);

@@ -274,7 +274,7 @@ class SlidingWindowsTest {
   @ExpectedToFail(
       value = "W-2: a window cannot match pairs across an exposed secret",
       withExceptions = AssertionError.class)
-  void alsoWithAKeyThatWouldPassTheThresholdIfItsPairsWereNew() {
+  void aDistinctCountStaysOkThroughARevocationThoughAKeysPairsWouldPassIfNew() {
     WindowRun run = new WindowRun(SCANS, 1e4, 8);
     run.play(scan(1, 0, 1_400));
     run.rotateSecret(true);

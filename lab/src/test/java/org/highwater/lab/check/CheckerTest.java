@@ -344,7 +344,7 @@ class CheckerTest {
   }
 
   @Test
-  void butNothingThatItHeld() throws IOException {
+  void aNewClusterMayLackNothingThatItsDiskHeld() throws IOException {
     loseTheAnswerAndTheQuery(CLOSE_MS + 20_000);
     forceStart("one", "two", CLOSE_MS + 200, 1, Map.of("q-1", List.of(1.0, 1.0)));
     assertThat(check().broken()).containsKeys(Promise.QUERY_KEPT, Promise.NO_FALSE_404);
@@ -361,7 +361,7 @@ class CheckerTest {
   }
 
   @Test
-  void andTheOldClusterIsExcusedNothing() throws IOException {
+  void aForcedStartExcusesNothingThatTheOldClusterLost() throws IOException {
     loseTheAnswerAndTheQuery(CLOSE_MS + 9_900);
     forceStart("one", "two", CLOSE_MS + 10_000, 0, Map.of());
     assertThat(check().broken()).containsKeys(Promise.QUERY_KEPT, Promise.NO_FALSE_404);

@@ -40,7 +40,7 @@ class FrozenLeaderTest {
   @ExpectedToFail(
       value = "K-3: in the first epoch on narrow links a merge ends too late for a long election",
       withExceptions = AssertionError.class)
-  void norDoesOneInTheFirstEpochOnSuchLinks() {
+  void aLeaderThatFreezesInTheFirstEpochOnPacedLinksCostsNoDeadline() {
     LongStream.rangeClosed(1, 40).forEach(seed -> freezeAtEachMoment(seed, FIRST, 1_650));
   }
 

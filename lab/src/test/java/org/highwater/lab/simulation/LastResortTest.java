@@ -157,7 +157,7 @@ class LastResortTest {
 
   /** They come back amid stalls, and are at work when the next epoch is about to close. */
   @Test
-  void soDoesOneThatClosedLongBeforeItThoughTheCoordinatorsAreOverloaded() {
+  void anEpochThatClosedLongBeforeAnOutageEndedWaitsForAWholeMergeDespiteOverload() {
     long closeMs = Epochs.closeMs(FIRST + 2);
     for (int afterMs = 500; afterMs <= 2_000; afterMs += 500) {
       start(4, Scenario.STANDARD);
@@ -211,7 +211,7 @@ class LastResortTest {
   }
 
   @Test
-  void soAreTheyWhenTheyRaceWithAMerge() {
+  void lastResortAnswersThatRaceWithAMergeAreTrueAndFinalThroughFaults() {
     answersAreTrueAndFinalThroughFaults(BORDERLINE_TASK_MS);
   }
 

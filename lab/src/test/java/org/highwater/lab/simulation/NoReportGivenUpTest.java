@@ -49,7 +49,7 @@ class NoReportGivenUpTest {
   /** Another kind gives every seed other faults. */
   @ParameterizedTest
   @MethodSource("seeds")
-  void alsoAcrossSeals(long seed) {
+  void everyReportThatStillExistsIsRevisedAcrossSeals(long seed) {
     assertThatNoneIsGivenUp(
         Stream.concat(KINDS.stream(), Stream.of(FaultKind.SEAL)).toList(), seed);
   }

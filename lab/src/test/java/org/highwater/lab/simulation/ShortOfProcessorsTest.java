@@ -120,7 +120,7 @@ class ShortOfProcessorsTest {
   }
 
   @Test
-  void soTheyDoWhileTheDiskIsFilling() {
+  void slowMergesReviseAllTheEpochsOfAPausedSwitchInTimeWhileTheDiskIsFilling() {
     start(Scenario.STANDARD, 7);
     cluster.coordinators.forEach(each -> each.keysOnDisk = 1_000);
     cluster.coordinators.forEach(each -> each.taskMs = 110);

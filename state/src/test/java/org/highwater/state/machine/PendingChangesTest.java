@@ -54,7 +54,7 @@ class PendingChangesTest {
   }
 
   @Test
-  void oneThatWaitsThroughAnOutageAndASnapshotBeginsAfterIt(@TempDir Path directory)
+  void aQueryThatWaitsThroughAnOutageAndASnapshotBeginsAfterIt(@TempDir Path directory)
       throws IOException {
     PlannedQuery query = submit();
     replica.state.saveTo(directory.resolve("snapshot"));
@@ -78,7 +78,7 @@ class PendingChangesTest {
   }
 
   @Test
-  void oneThatIsCancelledWhileItWaitsIsOwedNoAnswer() {
+  void aQueryThatIsCancelledWhileItWaitsIsOwedNoAnswer() {
     PlannedQuery query = submit();
     replica.run(3);
     PlannedQuery cancelled = replica.cancel(query.number());

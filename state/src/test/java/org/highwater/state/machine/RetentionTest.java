@@ -43,7 +43,8 @@ class RetentionTest {
   }
 
   @Test
-  void soDoesOneWhoseAnswersHaveGrownFortyfold(@TempDir Path directory) throws IOException {
+  void aClusterWhoseAnswersHaveGrownFortyfoldKeepsItsLimit(@TempDir Path directory)
+      throws IOException {
     assertThat(largestStore(directory, 450, 400)).isBetween(1_000L, 1_400L);
   }
 

@@ -63,7 +63,7 @@ class StaleAnswersTest {
   }
 
   @Test
-  void soIsAWindowThatCountsAPaneWhichAnotherMergeHasOvertaken() {
+  void aWindowThatCountsAPaneWhichAnotherMergeHasOvertakenIsRefused() {
     Command.Builder submission = replica.submission("", 1_000);
     String json =
         "{'key': ['src_ip'], 'measure': 'bytes', 'threshold': {'absolute': 2000}, 'epsilon': 0.25, 'window_seconds': 60}";
@@ -89,7 +89,7 @@ class StaleAnswersTest {
   }
 
   @Test
-  void soIsOneByAFormerSecret() {
+  void anAnswerByAFormerSecretIsRefusedFromTheEpochOfTheChangeOn() {
     replica.apply(Command.newBuilder().setRotateSecret(RotateSecret.newBuilder().setSecret(2)));
     long changed = replica.state.catalog().plan().secrets().newest().firstEpoch();
 
@@ -98,7 +98,7 @@ class StaleAnswersTest {
   }
 
   @Test
-  void soIsOneThatMissedAnEnrolmentBeforeItsEpochClosed() {
+  void anAnswerThatMissedAnEnrolmentBeforeItsEpochClosedIsRefused() {
     replica.nowMs = Epochs.closeMs(query.firstEpoch());
     replica.request(Command.newBuilder().setEnrol("16"));
 
@@ -107,7 +107,7 @@ class StaleAnswersTest {
   }
 
   @Test
-  void soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose() {
+  void anAnswerThatMissedAnEnrolmentIsRefusedThoughAnotherEnrolmentFollowedTheClose() {
     replica.request(Command.newBuilder().setEnrol("16"));
     replica.nowMs = Epochs.closeMs(query.firstEpoch() + 1);
     replica.request(Command.newBuilder().setEnrol("17"));
@@ -116,7 +116,7 @@ class StaleAnswersTest {
   }
 
   @Test
-  void soIsOneThatMissedAnEnrolmentAfterAFastStartHadStampedAnother() {
+  void anAnswerThatMissedAnEnrolmentIsRefusedAfterAFastStartHadStampedAnother() {
     long trueMs = replica.nowMs;
     replica.nowMs += 86_400_000;
     replica.request(Command.newBuilder().setEnrol("16"));

@@ -37,7 +37,7 @@ class CommandSubmitterTest {
   }
 
   @Test
-  void itWaitsUntilTheTimeIsKnown() throws Exception {
+  void aCommandWaitsUntilTheTimeIsKnown() throws Exception {
     assertThat(timestampOf(Command.newBuilder().setCancel(1), () -> asked.getAndIncrement() > 2))
         .isEqualTo(NOW_MS);
   }

@@ -98,7 +98,7 @@ class DeployIT {
   }
 
   @Test
-  void soDoesAnAddressForTheApiThatTheMachineLacks() throws Exception {
+  void anAddressForTheApiThatTheMachineLacksGetsOneLineAndNoStart() throws Exception {
     String printed = Shell.highwater("cert", "authority", "--dir", etc).succeeds();
     String hashLine =
         printed.lines().filter(line -> line.startsWith("admin_token")).findAny().orElseThrow();

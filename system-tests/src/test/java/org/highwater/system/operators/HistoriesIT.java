@@ -122,7 +122,7 @@ class HistoriesIT {
   /** L-601 and T-702. */
   @ParameterizedTest(name = "the old log saves {0} changes first")
   @ValueSource(ints = {0, 100})
-  void soDoSwitchesThatBootAfterTheRollCall(int changes) throws Exception {
+  void switchesThatBootAfterTheRollCallKeepOldDisksFromGoingOn(int changes) throws Exception {
     JsonNode standing = operator.add(A, "standing");
     operator.read(A, answerPath(standing, standing.path("first_epoch").asLong()));
     cluster.kill(A, B, C);
@@ -171,7 +171,7 @@ class HistoriesIT {
 
   /** O-811. */
   @Test
-  void soDoSwitchesThatHaveSinceWorkedForAnotherCluster() throws Exception {
+  void switchesThatHaveSinceWorkedForAnotherClusterKeepOldDisksFromGoingOn() throws Exception {
     cluster.kill(A, B, C);
     copyDisks(A, B, C);
     operator.start(A, B, C);

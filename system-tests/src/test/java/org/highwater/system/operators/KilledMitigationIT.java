@@ -39,7 +39,7 @@ class KilledMitigationIT {
 
   @Test
   @Timeout(90)
-  void soTheyAreOnceASpeakerThatWasPausedMeanwhileGoesOn() throws Exception {
+  void aKilledMitigationsRoutesAreWithdrawnOnceAPausedSpeakerGoesOn() throws Exception {
     try (BgpSpeaker speaker = BgpSpeaker.alone(directory)) {
       Mitigate mitigate = Mitigate.start(directory, speaker, "blackhole", Program.freePort());
       try (mitigate) {

@@ -276,7 +276,7 @@ class CaptureIT {
   }
 
   @Test
-  void soDoThoseOfBigTcp() throws Throwable {
+  void mergedFramesOfBigTcpCountAsThePacketsOfTheWire() throws Throwable {
     begin("ip link set dev far gso_max_size 185000");
     send("far", frame("86dd", v6(6, tcp(1, ACK, 48 * 1_400))), new Offload(4, 1_400, 54, 16), 1);
     catchUp();

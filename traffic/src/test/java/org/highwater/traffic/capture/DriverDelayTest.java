@@ -40,12 +40,12 @@ class DriverDelayTest {
 
   @ParameterizedTest
   @CsvSource({"0, 99000", "0, 9990", "99000, 99000"})
-  void oneThatCountsAtOnceIsNotWaitedFor(int fromMs, int untilMs) {
+  void aDriverThatCountsAtOnceIsNotWaitedFor(int fromMs, int untilMs) {
     assertThat(settledMs(fromMs, untilMs, ms -> ms)).isLessThan(CLOSE_MS + 200);
   }
 
   @Test
-  void norIsACardThatNeverCountsItsFrames() {
+  void aCardThatNeverCountsItsFramesIsNotWaitedFor() {
     assertThat(settledMs(0, 99_000, ms -> 0)).isLessThan(CLOSE_MS + 200);
   }
 }

@@ -52,14 +52,14 @@ class ProbeTest {
   }
 
   @Test
-  void norDoesOneThatIsBusyAtEveryLookAndSleepsBetween() throws IOException {
+  void aProbeThatIsBusyAtEveryLookAndSleepsBetweenLosesNothing() throws IOException {
     for (sleeps = 1; sleeps <= 20; sleeps++) {
       assertThat(look('R', 50_000)).isNull();
     }
   }
 
   @Test
-  void oneThatNeverSleepsDoes() throws IOException {
+  void aProbeThatNeverSleepsHasABacklog() throws IOException {
     for (int looks = 1; looks < 5; looks++) {
       look('R', 50_000);
     }
@@ -67,7 +67,7 @@ class ProbeTest {
   }
 
   @Test
-  void soDoesOneThatIsStoppedForAMoment() throws IOException {
+  void aProbeThatIsStoppedForAMomentHasABacklog() throws IOException {
     assertThat(look('T', 50_000)).isEqualTo(Counter.CAPTURE_BACKLOGS);
   }
 

@@ -44,7 +44,7 @@ class PairThrottleTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, 3_000, 4_500})
-  void soDoesOneThatBeginsInMidEpoch(int startMs) {
+  void anOverloadThatBeginsInMidEpochLeavesLittleAtTheClose(int startMs) {
     envelopeBytes = 1;
     assertThat(backlogAtClose(ms -> ms < startMs ? 0.8 : 20)).isLessThan(150_000);
   }
@@ -82,7 +82,7 @@ class PairThrottleTest {
 
   /** They fill the whole uplink by themselves, and come early. */
   @Test
-  void norDoTheyForTheirOwn() {
+  void countsInsideTheirEnvelopeDoNotPayForTheirOwnBacklog() {
     backlogAtClose((ms, slot) -> ms < 1_000 ? 4.9 : 0, 2_000_000);
 
     assertThat(levels).containsOnly(0);
@@ -99,7 +99,7 @@ class PairThrottleTest {
 
   /** Both are inside their envelope, and the innocent one is the larger. */
   @Test
-  void oneThatOverrunsItsReservationPaysAlone() {
+  void aCountThatOverrunsItsReservationPaysAlone() {
     envelopeBytes *= 200;
     reservedBytes = slot -> slot == 0 ? 800_000 : 20_000;
 

@@ -36,7 +36,7 @@ class SurgeInsideEnvelopeTest {
   }
 
   @Test
-  void oneWhoseEnvelopeLeavesItNoMoreIsDegraded() {
+  void aSumWhoseEnvelopeLeavesItNoMoreIsDegraded() {
     assertThat(degradedInSurge(1.25 * RECORDS * SWITCHES)).isOne();
   }
 

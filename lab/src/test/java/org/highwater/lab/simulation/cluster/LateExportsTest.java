@@ -56,7 +56,7 @@ class LateExportsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void soItIsIfCoordinatorsRestart(int count) {
+  void aSwitchWithLateExportsIsInARevisionOfEveryEpochThoughCoordinatorsRestart(int count) {
     delayExports(72_000, 89_000);
     for (Host host : cluster.coordinatorHosts().subList(0, count)) {
       timeline.after(101_000, () -> cluster.network.crash(host, false));

@@ -146,7 +146,8 @@ class OutagesTest {
   /** The longer pause makes the first answer come at once, and the shorter one at the cutoff. */
   @ParameterizedTest
   @ValueSource(ints = {500, 4_000})
-  void alsoIfALightSwitchAndItsHomeDieForGoodWithTheFirstAnswer(int pausedBeforeCloseMs) {
+  void aLateReportIsRevisedThoughALightSwitchAndItsHomeDieForGoodWithTheFirstAnswer(
+      int pausedBeforeCloseMs) {
     start(Scenario.STANDARD);
     submit("src_ip");
     long epoch = EPOCH + 2;
@@ -193,7 +194,7 @@ class OutagesTest {
   /** Only one of the dead switch's holders returns. */
   @ParameterizedTest
   @ValueSource(ints = {-120_000, 120_000})
-  void alsoIfTheHolderReturnsWithAWrongClock(int byMs) {
+  void aLateReportIsRevisedThoughADeadSwitchsHolderReturnsWithAWrongClock(int byMs) {
     start(Scenario.STANDARD);
     submit("src_ip");
     reportLate(0, 20_000);
@@ -209,12 +210,13 @@ class OutagesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, 4_000})
-  void norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer(int pausedBeforeCloseMs) {
+  void aLateReportIsRevisedThoughAContributorAndItsHoldersAreKilledAtTheFirstAnswer(
+      int pausedBeforeCloseMs) {
     assertThat(missingAfterDeathsWithTheFirstAnswer(pausedBeforeCloseMs, false)).isEmpty();
   }
 
   @Test
-  void norIfTheyAllLosePowerInThatMoment() {
+  void aLateReportIsRevisedThoughAContributorAndItsHoldersLosePowerAtTheFirstAnswer() {
     assertThat(missingAfterDeathsWithTheFirstAnswer(1_000, true)).isEmpty();
   }
 
@@ -260,7 +262,7 @@ class OutagesTest {
   /** The elections come too often for the switch that restarted ever to be given up on calmly. */
   @ParameterizedTest
   @ValueSource(ints = {1_900, 3_100})
-  void norDoElectionsPutItOff(int everyMs) {
+  void aBacklogIsAnsweredThoughElectionsKeepComing(int everyMs) {
     start(Scenario.STANDARD);
     submit("src_ip");
     submit("dst_port", ", 'window_seconds': 60");
@@ -341,14 +343,14 @@ class OutagesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4, 40})
-  void soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle(int epochs) {
+  void aSwitchThatIsCutOffWhileAThresholdIsLoweredALittleIsInTheRevisions(int epochs) {
     assertThat(missingAfterAnEditInACut(epochs, query -> query.withThreshold(0.099))).isEmpty();
   }
 
   /** These thresholds need a lossy, a compact and an exact filter. */
   @ParameterizedTest
   @CsvSource({"2000, 200", "2000, 10", "200, 10", "10, 200", "10, 2000"})
-  void soIsOneThatRanAnotherDuplicateFilter(int before, int after) {
+  void aCutOffSwitchThatRanAnotherDuplicateFilterIsInTheRevisions(int before, int after) {
     start(Scenario.STANDARD);
     submitJson(Question.PAIRS.json().replace(":10}", ":" + before + "}"), before == 2000);
     submit("src_ip");
@@ -369,7 +371,7 @@ class OutagesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void soIsOneThatMissedAFilterWhichOnlyLeavesOutASwitch(int leftOut) {
+  void aCutOffSwitchThatMissedAFilterWhichOnlyLeavesOutASwitchIsInTheRevisions(int leftOut) {
     Filter others = Filter.ALL.withoutDevices(DeviceSet.parse("" + leftOut)).orElseThrow();
 
     assertThat(missingAfterAnEditInACut(4, query -> query.withFilter(others))).isEmpty();
@@ -382,7 +384,7 @@ class OutagesTest {
   /** By then the version that the switch measures has left the plan. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void alsoIfThatFilterIsMinutesOld(int leftOut) {
+  void aCutOffSwitchIsInTheRevisionsMinutesAfterItMissedAFilterThatLeavesOutASwitch(int leftOut) {
     Filter others = Filter.ALL.withoutDevices(DeviceSet.parse("" + leftOut)).orElseThrow();
 
     assertThat(missingAfterAnEditInACut(24, query -> query.withFilter(others))).isEmpty();
@@ -393,7 +395,7 @@ class OutagesTest {
   }
 
   @Test
-  void orIfTheNewDuplicateFilterIsMinutesOld() {
+  void aCutOffSwitchIsInTheRevisionsMinutesAfterItMissedANewDuplicateFilter() {
     start(Scenario.STANDARD);
     submitJson(Question.PAIRS.json().replace(":10}", ":2000}"), true);
 
@@ -404,7 +406,7 @@ class OutagesTest {
   }
 
   @Test
-  void butNotOneThatItsOldFilterLeftOut() {
+  void aCutOffSwitchThatItsOldFilterLeftOutIsMissingFromTheRevisions() {
     assertThat(
             missingAfterAnEditInACut(
                 4, ", 'filter': {'device': [[1, 99]]}", query -> query.withFilter(Filter.ALL)))
@@ -493,7 +495,7 @@ class OutagesTest {
   }
 
   @Test
-  void oneThatMissedSixtyEditsIsRevisedInTime() {
+  void aSwitchThatMissedSixtyEditsIsRevisedInTime() {
     start(Scenario.STANDARD);
     submit("src_ip");
     Runnable edits =
@@ -505,7 +507,7 @@ class OutagesTest {
   }
 
   @Test
-  void soIsOneThatMissedSixteenOfThemMinutesAgo() {
+  void aSwitchThatMissedSixteenEditsMinutesAgoIsRevisedInTime() {
     assertThat(missingLongAfterEdits(16)).isEmpty();
   }
 
@@ -880,7 +882,7 @@ class OutagesTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 30, 45, 60, 80, 120})
-  void soHasOneThatWasOnItsWayToTheSwitches(int afterMs) {
+  void aQueryThatWasOnItsWayToTheSwitchesAtAnOutageHasEverySwitch(int afterMs) {
     assertThat(missingAfterOutage(afterMs, () -> submit("dst_ip"))).isEmpty();
   }
 
@@ -958,7 +960,7 @@ class OutagesTest {
   /** In the longer cut, the version that the switch measures by leaves the plan. */
   @ParameterizedTest
   @ValueSource(ints = {6, 40})
-  void alsoIfTheListWasReplacedMeanwhile(int epochs) {
+  void aCutOffSwitchReachesTheRevisionsOfAQueryWhoseListWasReplacedMeanwhile(int epochs) {
     assertThat(missingAfterASwitchIsCutOff(epochs, () -> putList("acme"))).isEmpty();
   }
 
@@ -1066,7 +1068,7 @@ class OutagesTest {
   }
 
   @Test
-  void soAreThoseOfAnHours() {
+  void theEpochsOfAnHoursOutageArePublishedWithin13Seconds() {
     assertThat(unpublished13SecondsAfterAnOutageOf(700)).isEmpty();
   }
 
@@ -1074,9 +1076,9 @@ class OutagesTest {
   @ExpectedToFail(
       value = "K-36: a backlog's work grows with the outage",
       withExceptions = AssertionError.class)
-  void soAreThoseOfAnHoursOnOneSlowProcessor() {
+  void theEpochsOfAnHoursOutageArePublishedWithin13SecondsOnOneSlowProcessor() {
     turnMs = 2;
-    soAreThoseOfAnHours();
+    theEpochsOfAnHoursOutageArePublishedWithin13Seconds();
   }
 
   private LongStream unpublished13SecondsAfterAnOutageOf(int epochs) {
@@ -1148,13 +1150,13 @@ class OutagesTest {
   @ExpectedToFail(
       value = "T-402: a backlog's work grows with the cut",
       withExceptions = AssertionError.class)
-  void soIsThatWindowsNewestEpochOnOneSlowProcessor() {
+  void aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCutOnOneSlowProcessor() {
     turnMs = 10;
     aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut();
   }
 
   @Test
-  void butNoneOfThatWindowsEpochsIsLost() {
+  void aWindowLosesNoEpochToALongCut() {
     start(Scenario.STANDARD);
     submit("src_ip", ", 'window_seconds': 60");
     cutOffASwitchWithACoordinator(0, 300_000);
@@ -1309,14 +1311,14 @@ class OutagesTest {
 
   /** One switch agrees with it, and the others do not. */
   @Test
-  void norAFastOne() {
+  void twoCoordinatorsThatStartTogetherDoNotFollowAFastClock() {
     start(Scenario.STANDARD);
     cluster.switches.get(0).stepClock(10_000);
     assertThat(timeErrorAfterARestart(2, 10_000)).isBetween(-250L, 250L);
   }
 
   @Test
-  void norSwitchesThatAreAllFast() {
+  void twoCoordinatorsThatStartTogetherDoNotFollowSwitchesThatAreAllFast() {
     start(Scenario.STANDARD);
     cluster.switches.forEach(host -> host.stepClock(10_000));
     assertThat(timeErrorAfterARestart(2, -10_000)).isBetween(-250L, 250L);
@@ -1350,7 +1352,7 @@ class OutagesTest {
   }
 
   @Test
-  void norDoesASlowOne() {
+  void aDeadVotersSlowClockDoesNotHelpAnotherToMoveTheTime() {
     stepOneClockAfterADeath(-60_000, -60_000);
     timeline.runUntil(timeline.nowMs() + 10_000);
     assertThat(cluster.coordinators.get(0).timeMs() - timeline.nowMs()).isBetween(-250L, 250L);
@@ -1359,7 +1361,7 @@ class OutagesTest {
 
   /** After a pause it takes every peer for reachable, the dead one too. */
   @Test
-  void norForAMomentAfterTheRightOneStoodStill() {
+  void aDeadVotersFastClockNeverMovesTheTimeAfterTheRightVoterStoodStill() {
     stepOneClockAfterADeath(60_000, 60_000);
     timeline.after(5_000, () -> cluster.coordinatorHosts().get(0).pause(4_000));
     for (int step = 0; step < 1_500; step++) {
@@ -1451,7 +1453,7 @@ class OutagesTest {
   @ExpectedToFail(
       value = "W-1: a window's newest answer waits for its whole backlog",
       withExceptions = AssertionError.class)
-  void soIsThatWindowOnOneSlowProcessor() {
+  void aWindowIsOnTimeAndWholeAfterHalfAnHoursOutageOnOneSlowProcessor() {
     turnMs = 2;
     aWindowIsOnTimeAndWholeAfterHalfAnHoursOutage();
   }

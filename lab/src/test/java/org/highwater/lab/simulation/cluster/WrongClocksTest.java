@@ -208,7 +208,7 @@ class WrongClocksTest {
   }
 
   @Test
-  void afterAShortOneItTakesNone() {
+  void afterAShortStopThePresentIsPublishedWithoutAnySwitch() {
     stopAllAndStartTheVoters(0, 30_000, 0, false);
     assertPublishesThePresent();
   }
@@ -223,7 +223,7 @@ class WrongClocksTest {
 
   /** O-951. */
   @Test
-  void alsoIfTheSwitchesWereStoppedLongBeforeTheUpgrade() {
+  void fastVotersWaitAfterAnUpgradeThoughTheSwitchesWereStoppedLongBeforeIt() {
     isEarlierRelease = true;
     startWithQueries();
     cluster.switches.forEach(host -> cluster.network.crash(host, false));
@@ -240,7 +240,7 @@ class WrongClocksTest {
   }
 
   @Test
-  void evenIfTheirFirstSwitchIsFast() {
+  void fastVotersWaitAfterAnUpgradeEvenIfTheirFirstSwitchIsFast() {
     isEarlierRelease = true;
     stopAllAndStartTheVoters(1, 1_000, 50_000, true);
     assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
