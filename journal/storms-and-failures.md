@@ -1,6 +1,6 @@
 # Why answers stayed late after failures in a storm
 
-**Outcome.** Four causes were traced in the recordings of [the second run on many machines](where-the-time-goes.md#the-second-run), reproduced in virtual time, and fixed. The epoch of the kill itself is still likely to be late on those machines.
+**Outcome.** Four causes were traced in the recordings of [the second run on many machines](where-the-time-goes.md#the-second-run), reproduced in virtual time, and three of them fixed. The fourth, the wait for spare copies, stays. The epoch of the kill itself is still likely to be late on those machines.
 
 ## The problem
 
@@ -64,7 +64,9 @@ Spare copies now also wait for a large merge that begins at the cutoff. They use
 ## While a site was away, answers waited for copies that never came
 
 First answers that expect a revision [wait for their spare copies](bugs/K-202-switch-and-home-die-before-the-copy.md) until 750 ms before the cutoff. In each epoch without the site that we read, some aggregator waited to the end, though all seals were in by 330.
-So the wait cost 600 ms and protected nothing. A large epoch no longer waits while an aggregator is out of the view. Its copies follow the merge.
+So the wait cost 600 ms, and we took it to protect nothing. At `aff7d442` a large epoch did not wait while an aggregator was out of the view.
+**That was wrong, and is taken back:** a second failure could then lose a report that a revision needed ([K-2021](bugs/K-2021-large-epochs-do-not-wait-for-copies.md)).
+The figures "after" below were measured without the wait. While a site is away, expect the median of about 1,413 ms again, and not 813. Neither table was measured again.
 
 ## Measured together
 

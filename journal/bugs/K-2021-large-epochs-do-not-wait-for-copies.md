@@ -1,6 +1,6 @@
-# K-2021. With an aggregator away, a second failure can lose a report that a revision needs
+# K-2021. With an aggregator away, a second failure could lose a report that a revision needed
 
-**Open.** In a large fleet, that revision is then `degraded` inside its envelope, and takes 30 s where 10 are promised. No answer is wrong.
+**Fixed.** In a large fleet, that revision was then `degraded` inside its envelope, and took 30 s where 10 are promised. No answer was wrong.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ Of five voters, one was down, and spare copies took 300 ms longer. Switch 0 was 
 
 | build | seeds | first answers, in ms after the close | switch 0 is in all seven answers | `degraded` |
 | --- | ---: | --- | --- | --- |
-| large epochs, as they are | 2 | 174 to 248 | after 47 s | 4 and 5 of 7 |
+| large epochs, as they were | 2 | 174 to 248 | after 47 s | 4 and 5 of 7 |
 | large epochs that wait for copies | 4 | 464 to 823 | after 17 s | none |
 | small epochs, which still wait | 2 | 527 to 619 | after 17 s | none |
 
@@ -18,15 +18,14 @@ Every answer was true to the exact counts, and switch 1 stayed among its contrib
 
 ## Cause
 
-This is [K-202](K-202-switch-and-home-die-before-the-copy.md) again. While an aggregator is away, a large epoch's first answers [no longer wait for spare copies](../storms-and-failures.md#while-a-site-was-away-answers-waited-for-copies-that-never-came) (`RevisionSafeguards.isTooLargeForTheSurvivors`).
+This is [K-202](K-202-switch-and-home-die-before-the-copy.md) again. Since `aff7d442`, while an aggregator was away, a large epoch's first answers [did not wait for spare copies](../storms-and-failures.md#while-a-site-was-away-answers-waited-for-copies-that-never-came).
 Switch 1's report was therefore only at its home. Switch 0 could only [extend the answers](K-11-late-reports-miss-their-revision.md#extensions), which waits 30 s while an aggregator is away.
 
 ## Fix
 
-None yet. Removing that condition gives the table's second row, and costs each answer about 600 ms while a site is away.
-At full size the wait ran out at some aggregator in every epoch that was read, so it would narrow the gap there and not close it. How many copies it saved was not measured.
+They wait again, which gives the table's second row. That costs each answer about 600 ms while a site is away.
+At full size the wait ran out at some aggregator in every epoch that was read, so there it narrows the gap and does not close it. How many copies it saved was not measured.
 
 ## Test
 
-None is marked, since the simulation's epochs are never large. To repeat it, set `soloBytes` and `largeBytes` in `ReportLocations` to 1,000.
-Then run `LostReportsTest.firstAnswersWaitForSlowSpareCopiesSoThatOneHolderMayDie` with seed 730010 and a delay of 300 ms. Crash another coordinator 9 s before the close, and restart the home after 3 s with its disk erased.
+`LostReportsTest.soDoThoseOfALargeEpochWhileAnAggregatorIsAway` fails without the fix. It replaces a case of `LargeEpochTest`, which demanded that they do not wait.

@@ -653,3 +653,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [M-1801](M-1801-a-returning-node-merges-without-a-switch.md). A coordinator that has just returned merges without a healthy switch
 - [SC-1](SC-1-twenty-thousand-switches-are-late-at-a-sites-loss.md). 20,000 switches are late at a site's loss
 - [SC-2](SC-2-a-hundred-thousand-switches-miss-the-deadline.md). 100,000 switches miss the deadline
+- [K-2021](K-2021-large-epochs-do-not-wait-for-copies.md). With an aggregator away, a second failure could lose a report that a revision needed

@@ -1,7 +1,7 @@
 # The five promises, with moved switches and hiccups
 
 An independent tester ran `80951e99` on real processes, in network namespaces, and in the simulation.
-**No answer was wrong, late or changed in 36 real faults. One offer did not fit, and a scripted simulation lost a report that a revision needed** ([K-2021](../bugs/K-2021-large-epochs-do-not-wait-for-copies.md)).
+**No answer was wrong, late or changed in 36 real faults. One offer did not fit, and a scripted simulation lost a report that a revision needed** ([K-2021](../bugs/K-2021-large-epochs-do-not-wait-for-copies.md), since fixed).
 
 Most of the changes since the last check act only in large epochs, which a small cluster never has. So some runs had a build in which an epoch is large from 1,000 bytes. They try those paths' logic, and say nothing of their speed at full size.
 
@@ -16,7 +16,7 @@ Each cluster had 3 or 5 cores of a machine at a load of about 40. A figure is th
 | seed 730637, five voters, three sites 90 ms apart, **all epochs large**, 14 faults | 6% | 0 of 5,141 | 0 of 3,742 | 0 of 18,971 | 0 of 51 | 0 of 222 | 0 of 51 | 1,920 ms |
 
 The first two passed every check that they made. **The third failed `OFFER`, in 1 of 5.** A coordinator offered a threshold, and half a second later found no counters free for it, though no query had been admitted in between.
-That was a few seconds after a pause of a third of the switches, and is not traced. An offer reserves nothing, but [Q-16](../bugs/Q-16-offer-is-refused.md) says that the free room no longer moves with the sample.
+That was a second after a pause of a third of the switches, and is not traced. An offer reserves nothing, but [Q-16](../bugs/Q-16-offer-is-refused.md) says that the free room no longer moves with the sample.
 
 Seed 730523 first ran with `--queries 100`, as in `lab/campaign`. The mix left no room for a window, so it checked nothing, and ran again with 40. `lab chaos` now ends such a run with the refusal's reason, and not with a stack trace.
 
@@ -26,10 +26,15 @@ Seed 730523 first ran with `--queries 100`, as in `lab/campaign`. The mix left n
 | --- | --- | ---: |
 | `SITES` | 730001–730120 | 1 |
 | `FAR_SITES` | 730001–730080 | 0 |
+| `MANY_SITES` | 730001–730030 | 0 |
+| `WINDOWS` | 730001–730030 | 1 |
 | `SITES`, all epochs large | 731001–731060 | 0 |
 | `FAR_SITES`, all epochs large | 731001–731030 | 0 |
 
 Seed 730095 fails `ENVELOPE`. A switch was cut off for 70 s, and missed a new hash secret, so one revision is true but `degraded`. [The guarantees](../../docs/guarantees.md#2-on-time-and-final) allow that, and the checker excuses it only in the scenario `CHANGES`. We left the checker as it is.
+
+**Seed 730023 of `WINDOWS` fails `LATE_REPORTS`, and is not fixed.** All coordinators died just after a close, and a busy switch took 13 s to send its report again. Its revision came 17 s after their return, so it was late and not lost, much as in [K-17](../bugs/K-17-eased-tests.md).
+A busy switch's backlog has been [a fifth slower](../storms-and-failures.md#a-backlog-stood-before-the-open-epoch) since `937740b4`. We did not try the seed without that change.
 
 ## The changed tests
 

@@ -153,19 +153,9 @@ public final class RevisionSafeguards {
         && sinceCloseMs(epoch) < budget.copyAllMs()
         && !mesh.areLinksPaced()
         && !mesh.isOverloaded()
-        && !isTooLargeForTheSurvivors(epoch, catalog)
         && isAffordable(held)
         && mayWait(epoch, catalog)
         && !mesh.hasCopied(held);
-  }
-
-  /**
-   * With an aggregator away, some other never has a large epoch copied before the wait ends. So
-   * waiting would protect nothing (journal/storms-and-failures.md).
-   */
-  private boolean isTooLargeForTheSurvivors(long epoch, Catalog catalog) {
-    List<String> view = mesh.view().members();
-    return view.size() < catalog.aggregators().size() && locations.isLarge(epoch, view);
   }
 
   /** A switch that is out of service is not likely to bring a revision. */

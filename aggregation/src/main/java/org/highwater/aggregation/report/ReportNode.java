@@ -80,6 +80,7 @@ public final class ReportNode {
    * @param workers for decoding and merging, with {@code workerThreads} threads
    * @param random secret
    * @param pool all the memory that it may hold reports in
+   * @param largeEpochBytes an epoch with more from this node's own switches is large
    */
   public record Environment(
       Clock clock,
@@ -90,7 +91,23 @@ public final class ReportNode {
       SplittableRandom random,
       ChunkPool pool,
       ReportDisk disk,
-      TimeBudget budget) {}
+      TimeBudget budget,
+      long largeEpochBytes) {
+    /** An epoch is large if these workers could not merge it alone. */
+    public Environment(
+        Clock clock,
+        Connection.Dialer dialer,
+        Executor owner,
+        Executor workers,
+        int workerThreads,
+        SplittableRandom random,
+        ChunkPool pool,
+        ReportDisk disk,
+        TimeBudget budget) {
+      long bytes = TimeBudget.soloMergeBytes(workerThreads);
+      this(clock, dialer, owner, workers, workerThreads, random, pool, disk, budget, bytes);
+    }
+  }
 
   private final String name;
   private final AnswerLog log;
@@ -159,7 +176,7 @@ public final class ReportNode {
     watermark = new EpochWatermark(log, store);
     unfinished = new UnfinishedEpochs(metrics);
     awaited = new AwaitedReports(log);
-    locations = new ReportLocations(store, TimeBudget.soloMergeBytes(on.workerThreads()));
+    locations = new ReportLocations(store, on.largeEpochBytes());
     ingest =
         new Ingest(
             mesh,

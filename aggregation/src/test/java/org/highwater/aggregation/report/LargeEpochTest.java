@@ -2,7 +2,6 @@ package org.highwater.aggregation.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +15,6 @@ import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
-import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
@@ -113,27 +111,6 @@ class LargeEpochTest {
     cluster.run(550);
 
     assertThat(wereSwitchesToldToMove(cluster)).isTrue();
-  }
-
-  /** The node "c" is away with a switch, so a revision is expected. No copy ever arrives. */
-  @Test
-  void withAnAggregatorAwayItsFirstAnswersDoNotWaitForCopies() {
-    ReportNodeFixture cluster = new ReportNodeFixture(List.of("a", "b", "c"));
-    cluster.catalog = new Catalog(FuzzTargets.PLAN, FLEET, cluster.catalog.members(), Set.of());
-    MergeMessage.Builder padding = MergeMessage.newBuilder().setPadding(ByteString.EMPTY);
-    byte[] nothing = Messages.control(PeerMessage.newBuilder().setMerge(padding).build());
-    cluster.betweenNodes = message -> Messages.isFrame(message) ? nothing : message;
-    cluster.paused = "c";
-    cluster.run(100);
-    cluster.hostile.receive(FuzzTargets.HONEST_FRAME);
-    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
-    for (int id = 2; id < FLEET.size() - 1; id++) {
-      sendAMegabyte(cluster, "a", id);
-    }
-
-    cluster.run(800 + TimeBudget.DEFAULT.copyAllMs() / 2);
-
-    assertThat(cluster.answers).hasSameSizeAs(FuzzTargets.PLAN.queries());
   }
 
   /** Its first merge begins at the usual cutoff, and takes 1.5 s. */

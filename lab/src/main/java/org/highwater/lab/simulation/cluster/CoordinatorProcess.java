@@ -54,6 +54,9 @@ public final class CoordinatorProcess {
   /** As its configuration gives it at its next start. */
   TimeBudget timeBudget = TimeBudget.DEFAULT;
 
+  /** From its next start. The usual traffic never has so many. */
+  long largeEpochBytes = TimeBudget.soloMergeBytes(WORKERS);
+
   boolean votes = true;
 
   /** Empty for the default site. */
@@ -127,7 +130,8 @@ public final class CoordinatorProcess {
                 random.split(),
                 new ChunkPool(HELD_BYTES),
                 disk,
-                timeBudget),
+                timeBudget,
+                largeEpochBytes),
             metrics);
     node.fleet().onEarlyNotice(notice -> seen.noticed(host, notice));
     confirmer = new DeliveryConfirmer(fresh.state, fresh, node.fleet());

@@ -82,16 +82,49 @@ class LostReportsTest {
   @Test
   void firstAnswersWaitForSlowSpareCopiesSoThatOneHolderMayDie() {
     start(1);
-    for (Host from : cluster.coordinatorHosts()) {
-      cluster.coordinatorHosts().forEach(to -> cluster.network.way(from, to).frameDelayMs = 700);
-    }
+    delayCopies(700);
     awaitTheFirstAnswers();
+    killSwitch1AndItsHome();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
+
+    assertThatEveryAnswerIsWholeAndOk();
+  }
+
+  /** These seeds have five coordinators, so two may fail. */
+  @ParameterizedTest
+  @ValueSource(longs = {730010, 730012})
+  void soDoThoseOfALargeEpochWhileAnAggregatorIsAway(long seed) {
+    create(Scenario.WINDOWS, UnaryOperator.identity(), seed);
+    cluster.coordinators.forEach(each -> each.largeEpochBytes = 1_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) - 9_000);
+    Host away = cluster.coordinators.stream().filter(c -> !c.isHomeOf(1)).toList().getLast().host;
+    cluster.network.crash(away, true);
+    makeSwitch0Late();
+    delayCopies(300);
+    awaitTheFirstAnswers();
+    killSwitch1AndItsHome();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 16_000 + Epochs.REVISION_MS);
+
+    assertThat(cluster.coordinators).hasSize(5);
+    assertThatEveryAnswerIsWholeAndOk();
+  }
+
+  private void delayCopies(int delayMs) {
+    for (Host from : cluster.coordinatorHosts()) {
+      cluster
+          .coordinatorHosts()
+          .forEach(to -> cluster.network.way(from, to).frameDelayMs = delayMs);
+    }
+  }
+
+  private void killSwitch1AndItsHome() {
     cluster.coordinators.stream()
         .filter(each -> each.isHomeOf(1))
         .forEach(home -> cluster.network.crash(home.host, true));
     cluster.network.crash(cluster.switches.get(1), true);
-    timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
+  }
 
+  private void assertThatEveryAnswerIsWholeAndOk() {
     assertThat(lastRevisions())
         .hasSize(7)
         .allMatch(answer -> answer.missingInLastEpoch().isEmpty())
@@ -118,10 +151,18 @@ class LostReportsTest {
   }
 
   private void start(Scenario scenario, UnaryOperator<Operator> asking, long seed) {
+    create(scenario, asking, seed);
+    makeSwitch0Late();
+  }
+
+  private void create(Scenario scenario, UnaryOperator<Operator> asking, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     cluster = new SimulatedCluster(scenario, timeline, random.split());
     faults = new Faults(cluster, List.of(FaultKind.NUDGE_CLOCK), random.split());
     asking.apply(new Operator(cluster, random.split())).workUntil(Timeline.START_MS);
+  }
+
+  private void makeSwitch0Late() {
     timeline.runUntil(Epochs.closeMs(EPOCH) - 4_000);
     cluster.switches.get(0).pause(20_000);
   }
