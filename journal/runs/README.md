@@ -5,6 +5,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Benchmarks
 
+- [Intake and floods beside nfdump, pmacct and FastNetMon](intake-and-floods-beside-peers.md)
 - [The main job after the earlier sort](after-the-earlier-sort.md)
 - [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
 - [Against pmacct and packet sampling](against-packet-sampling.md)
@@ -29,6 +30,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Fault tests, and checks of the promises
 
+- [The five promises, with moved switches and hiccups](promises-with-moved-switches-and-hiccups.md)
+- [The scripts of earlier bugs, run again](earlier-bugs-run-again.md)
 - [The five promises, with early counts and a drained site](promises-on-the-new-report-path.md)
 - [Standby collectors and full windows, on real processes](standby-collectors-and-full-windows.md)
 - [The first campaign](first-fault-campaign.md)
@@ -78,6 +81,11 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Trials as a user
 
+- [Installing 0.2.0, and upgrading to it](installing-and-upgrading-0.2.0.md)
+- [The operators' features, tried and timed from outside](timing-the-operators-features.md)
+- [Trying to break `query apply`, parallel series and slow submissions](breaking-apply.md)
+- [The waits of routes, on real processes](route-waits-on-real-processes.md)
+- [Testing prompt seals, standbys and the intake](testing-prompt-seals-and-intake.md)
 - [Rules for routes with windows, checked from outside](route-rules-with-windows.md)
 - [Ranges of prefixes and floors, checked from outside](ranges-and-floors-from-outside.md)
 - [Looking at a sampled network, as a new user](looking-at-a-sampled-network.md)

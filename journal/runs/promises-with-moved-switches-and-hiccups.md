@@ -31,6 +31,8 @@ Seed 730523 first ran with `--queries 100`, as in `lab/campaign`. The mix left n
 | `SITES`, all epochs large | 731001–731060 | 0 |
 | `FAR_SITES`, all epochs large | 731001–731030 | 0 |
 
+At `a666d43f`, 1,000 more seeds of `SITES`, from 880001, had one failure. In seed 880963 a one-way cut between sites began 38 ms after a close, and kept one healthy switch out of that first answer, as in [K-16](../bugs/K-16-time-budgets-exceeded.md).
+
 Seed 730095 fails `ENVELOPE`. A switch was cut off for 70 s, and missed a new hash secret, so one revision is true but `degraded`. [The guarantees](../../docs/guarantees.md#2-on-time-and-final) allow that, and the checker excuses it only in the scenario `CHANGES`. We left the checker as it is.
 
 **Seed 730023 of `WINDOWS` fails `LATE_REPORTS`, and is not fixed.** All coordinators died just after a close, and a busy switch took 13 s to send its report again. Its revision came 17 s after their return, so it was late and not lost, much as in [K-17](../bugs/K-17-eased-tests.md).
