@@ -67,4 +67,4 @@ An even spread of four thresholds puts each quarter at the threshold, so its key
 - **Incidents.** A prefix is one attack if each half is listed, is such an attack, or has one listed half near the threshold. In `IncidentTrackerTest`, with made-up answers that ramp and fade, 40 of 40 carpets from /17 to /26 are one incident with exactly their prefix, at each of 1.5, 4, 10 and 16 thresholds. Two small carpets in the two halves of one prefix can be taken for one.
   On real processes with GoBGP, one range rule gave two incidents, for a host at eight thresholds and for a /20 at four, and the host's route was its /32. That was a single run.
 - **`--for`.** A key continues the run of its sibling or of a wider key, or a steady carpet might never fire. It does not continue a narrower one's, since a host's last, partial epoch is listed under a wider prefix.
-- **Routes.** For the same reason at a flood's start, a range's rule waits an epoch longer than its window before it asks for routes. At first it waited two epochs whatever the window ([A-1301](bugs/A-1301-range-with-a-window-drops-a-prefix.md)). A host that stays just under the threshold, beside other traffic, is rightly listed as a wider prefix, and only `mitigate`'s shortest length limits that route.
+- **Routes.** For the same reason at a flood's start, a range's rule waits an epoch longer than its window before it asks for routes. At first it waited two epochs whatever the window ([A-1301](bugs/A-1301-range-with-a-window-drops-a-prefix.md)). A key's wait begins with a listing of its own ([A-1306](bugs/A-1306-host-inside-a-listed-prefix.md)). A host that stays just under the threshold, beside other traffic, is rightly listed as a wider prefix, and only `mitigate`'s shortest length limits that route.

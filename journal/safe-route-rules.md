@@ -32,7 +32,7 @@ With rules for hosts and for /20s, a flood on one host [discarded the /20](bugs/
 | Refuse the prefix while a host's route stands | When a host's short hold-down ends, the prefix's long one would announce it, after the flood. One host that fired late would also lift a real spread flood's route. |
 | **Hold the prefix for approval, for its alert's whole life, if a part of it fired no later** | Chosen. It errs towards dropping less, and a person can overrule it. |
 
-As first built, that left a prefix's route standing if its alert came first, or began one epoch sooner. [A-1203](bugs/A-1203-prefix-fires-before-its-host.md) has the options for that, and [A-1303](bugs/A-1303-window-drops-a-prefix-for-its-host.md) those for windows. [A-1305](bugs/A-1305-more-ways-to-a-wider-route.md) covers the order of an epoch's answers, and a restart of `mitigate`.
+As first built, that left a prefix's route standing if its alert came first, or began one epoch sooner. [A-1203](bugs/A-1203-prefix-fires-before-its-host.md) has the options for that, and [A-1303](bugs/A-1303-window-drops-a-prefix-for-its-host.md) those for windows. [A-1305](bugs/A-1305-more-ways-to-a-wider-route.md) covers the order of an epoch's answers, and a restart of `mitigate`. [A-1306](bugs/A-1306-host-inside-a-listed-prefix.md) says whose run a range's key may continue.
 
 ## One rule for waiting
 

@@ -573,7 +573,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-1303](A-1303-window-drops-a-prefix-for-its-host.md). With a window on the rule for hosts, a flood on one host dropped its prefix
 - [A-1304](A-1304-prefix-does-not-outwait-every-part.md). A prefix did not wait for every rule that could list its host
 - [A-1305](A-1305-more-ways-to-a-wider-route.md). A flood on one host could still drop its prefix, and `query apply` could interrupt a route
-- [A-1306](A-1306-host-inside-a-listed-prefix.md). A host's flood inside a range's listed prefix can get a wider route
+- [A-1306](A-1306-host-inside-a-listed-prefix.md). A host's flood inside a range's listed prefix could get a wider route
+- [A-1307](A-1307-restart-between-two-floods.md). A restart of `mitigate` between two short floods on one host can drop its prefix
 - [A-883](A-883-needless-refusal-of-edits.md). Some edits under another owner's route rule got a needless 409
 - [A-991](A-991-second-flood-never-fires.md). A flood that followed a larger one never fired
 - [A-992](A-992-reroute-to-a-dying-router.md). A router that died just after a reroute raised a bystander

@@ -13,9 +13,21 @@ Somebody who had not written [A-1304](../bugs/A-1304-prefix-does-not-outwait-eve
 | `mitigate` restarts | **the host's /24 stood for 24 s** | only the host |
 | 20 hosts at 1.01 thresholds, without a window | some /24s were announced | the same |
 
-In the last case the hosts were inside epsilon, so answers rightly left them out in some epochs. The guide now says so. [A-1306](../bugs/A-1306-host-inside-a-listed-prefix.md) stays open.
+In the last case the hosts were inside epsilon, so answers rightly left them out in some epochs. The guide now says so. [A-1306](../bugs/A-1306-host-inside-a-listed-prefix.md) was fixed afterwards.
 
 **Changed tests.** `aPrefixWaitsJustUntilAHostsFloodHasFilledItsWindow` and `aPrefixOutwaitsEveryRuleThatCanListAPartOfIt` now expect exactly the prefix and its host in the prefix's request, and not the prefix alone. `aPrefixWaitsAnewIfTheWindowForHostsBeginsAgain` and `aPrefixsAlertReachesMitigateOnlyAfterAHostsCouldHave` also publish the hosts' last answers, for which the prefix now waits.
+
+## A second reading of A-1305's fix
+
+Somebody who had not written it read c9248b926.
+
+**The changed tests were less strict.** Their assertions are as exact as before, but they took "the host's request comes first" as proof of the prefix's wait, and the new hold gives that order whatever the wait. With every prefix's wait cut by one epoch, all 9 cases of the four tests still passed. Each now also lets the prefix's rule read all that is published, and demands that nothing more was sent. With the same defect 8 of the 9 fail. The other, a shortened window, checks where the wait starts and not its length.
+
+**The product change** had one hole. A key still continued a sibling that ceased to be listed just as a host's flood began. A test showed it, and A-1306's fix closes it. The hold, the joint renewal and the follower's wait read as sound. These were read and not run, and none widens a route:
+
+- The hold is for a whole answer, so a range's own hosts can wait up to 10 s for another rule's stuck query.
+- With `--await-approval`, every prefix that has narrower rules is renewed as `unsafe_for_routes`. It then still needs approval if `mitigate` restarts without that option.
+- `Handover` asks for the waits by adding its rules again, so it would bring back one that was removed in that moment.
 
 ## Read as well
 

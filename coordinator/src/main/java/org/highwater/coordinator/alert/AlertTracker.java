@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.highwater.coordinator.route.RangeRuns;
 import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.coordinator.route.RouteWaits.Wait;
 import org.highwater.core.answer.Answer;
@@ -29,6 +29,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertTrack.Kind;
 import org.highwater.state.message.EndedIncident;
+import org.highwater.state.message.RouteReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,9 @@ final class AlertTracker {
 
   private static final Condition TOO_MANY = new Condition(Kind.TOO_MANY_KEYS, "");
 
+  private static final Set<RouteReport.State> STANDING =
+      Set.of(RouteReport.State.ANNOUNCED, RouteReport.State.DRY_RUN);
+
   private final AlertRule rule;
   private final Query query;
   private final AlertKeys keys;
@@ -73,6 +77,10 @@ final class AlertTracker {
   private final Evidence evidence;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
   private final List<EndedIncident> ended;
+
+  /** The keys whose routes stood at the destination's last word, or would have in a dry run. */
+  private final List<String> announced;
+
   private DeviceSet suspects;
   private long nextEpoch;
   private boolean finished;
@@ -85,6 +93,11 @@ final class AlertTracker {
     this.query = query;
     keys = new AlertKeys(query);
     ended = new ArrayList<>(from.getEndedList());
+    announced =
+        from.getRoutesMap().entrySet().stream()
+            .filter(route -> STANDING.contains(route.getValue().getState()))
+            .map(Map.Entry::getKey)
+            .toList();
     nextEpoch = from.getNextEpoch();
     suspects = DeviceSet.parse(from.getSuspects());
     from.getTracksList().forEach(track -> tracks.put(Condition.of(track), track));
@@ -201,8 +214,7 @@ final class AlertTracker {
     if (!rule.getOnKeys() || longestWait <= 1) {
       return;
     }
-    Set<String> listed = alarmingKeys(answer);
-    Set<String> lasting = new LinkedHashSet<>(listed);
+    Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
     Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
     long earliest = answer.epoch() - longestWait + 1;
     // A range's key may have a longer run than its own, which the answers show while they are kept.
@@ -222,13 +234,20 @@ final class AlertTracker {
     long places = Math.max(0, room() + yielding.size());
     Map<String, Long> starts = new LinkedHashMap<>();
     lasting.forEach(key -> starts.put(key, answer.epoch() - waitOf(key).epochs() + 1));
-    Set<String> staying = waits.longestOf(rule).isForParts() ? listed : Set.of();
+    RangeRuns runs =
+        new RangeRuns(
+            epoch -> Optional.ofNullable(evidence.latestFinal(epoch)).map(this::alarmingKeys));
     long first = starts.values().stream().min(Long::compare).orElse(answer.epoch());
     for (long epoch = first; epoch < answer.epoch() && places > 0 && !starts.isEmpty(); epoch++) {
       long at = epoch;
-      Set<String> earlier = alarmingKeys(evidence.latestFinal(epoch));
-      Predicate<String> goesOn = query.isRange() ? continuing(earlier, staying) : earlier::contains;
+      Predicate<String> goesOn =
+          query.isRange()
+              ? key -> runs.goesOn(key, at)
+              : alarmingKeys(evidence.latestFinal(epoch))::contains;
       starts.entrySet().removeIf(run -> run.getValue() <= at && !goesOn.test(run.getKey()));
+    }
+    if (places > 0 && query.isRange() && waits.longestOf(rule).isForParts()) {
+      keepRunsForRoutes(starts, runs, answer.epoch());
     }
     for (Map.Entry<String, Long> run : starts.entrySet().stream().limit(places).toList()) {
       if (room() <= 0) {
@@ -241,29 +260,35 @@ final class AlertTracker {
   }
 
   /**
-   * A steady flood moves between a range's keys. So a prefix continues the run of itself, of the
-   * other half of its parent, and of any prefix around it. It never continues a narrower one's, or
-   * a fading flood on one host would raise its whole network.
-   *
-   * @param staying keys whose flood has not moved, so that the other half may have one of its own
+   * A host's flood must get no route from another key's run. So a key needs a run of its own,
+   * unless all of it is dropped already.
    */
-  private static Predicate<String> continuing(Set<String> earlier, Set<String> staying) {
-    Set<Prefix> listed = new HashSet<>();
-    Set<Prefix> parents = new HashSet<>();
-    for (String key : earlier) {
+  private void keepRunsForRoutes(Map<String, Long> starts, RangeRuns runs, long epoch) {
+    List<Prefix> dropped =
+        announced.stream()
+            .filter(key -> isSurelyFiring(tracks.get(new Condition(Kind.KEY, key))))
+            .map(key -> Prefixes.parse(key).orElseThrow())
+            .toList();
+    for (String key : List.copyOf(starts.keySet())) {
       Prefix prefix = Prefixes.parse(key).orElseThrow();
-      listed.add(prefix);
-      if (!staying.contains(key)) {
-        parents.add(prefix.withLength(prefix.length() - 1));
+      if (dropped.stream().noneMatch(wider -> wider.covers(prefix))) {
+        Wait wait = waitOf(key);
+        runs.ownStart(key, epoch, wait.epochs(), wait.startOf(lastEndOf(key) + 1))
+            .ifPresentOrElse(start -> starts.put(key, start), () -> starts.remove(key));
       }
     }
-    return key -> {
-      Prefix prefix = Prefixes.parse(key).orElseThrow();
-      return parents.contains(prefix.withLength(prefix.length() - 1))
-          || IntStream.rangeClosed(0, prefix.length())
-              .mapToObj(prefix::withLength)
-              .anyMatch(listed::contains);
-    };
+  }
+
+  /** The last epoch in which an alert for the key may have been resolved. */
+  private long lastEndOf(String key) {
+    return ended.stream()
+        .filter(alert -> alert.getKey().equals(key))
+        .mapToLong(EndedIncident::getResolvedEpoch)
+        .reduce(forgottenThrough(), Math::max);
+  }
+
+  private long forgottenThrough() {
+    return ended.size() < MAX_ENDED ? Long.MIN_VALUE : ended.getFirst().getResolvedEpoch();
   }
 
   private long room() {
@@ -411,8 +436,7 @@ final class AlertTracker {
       return true;
     }
     // The answers still show the alerts that there was no room to remember.
-    long forgottenThrough =
-        ended.size() < MAX_ENDED ? Long.MIN_VALUE : ended.getFirst().getResolvedEpoch();
+    long forgottenThrough = forgottenThrough();
     int forEpochs = waitOf(key).epochs();
     long reach = (long) rule.getHoldDownEpochs() + forEpochs - 1;
     long from = epoch - Math.min(reach, RevisionFollower.REVISED_EPOCHS);

@@ -1,2 +1,2 @@
-/** Checks that the routes which mitigate attacks still stand at their BGP speakers. */
+/** Says how long keys wait for their routes, and checks that those stand at their BGP speakers. */
 package org.highwater.coordinator.route;
