@@ -4,7 +4,7 @@ A model that had not written the code checked `7cc48199d`, `062a130be`, `9d623d6
 
 ## What failed
 
-- [PF-960](../bugs/PF-960-a-huge-key-understates-a-counts-traffic.md): a distinct count's `traffic` is up to seven times too low for a flood on one key. It is older than these commits, and open.
+- [PF-960](../bugs/PF-960-a-huge-key-understates-a-counts-traffic.md): a distinct count's `traffic` is up to seven times too low for a flood on one key. It is older than these commits, and has since been fixed.
 - `input-limits.md` still allowed the kernel 500 ms, and did not name a driver's late first drops. It now has [both cases](../own-capture.md#how-soon-it-seals). Neither was produced: a veth counts its drops at once, and no processor was stopped on purpose.
 
 ## What held

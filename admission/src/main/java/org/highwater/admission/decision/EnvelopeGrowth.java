@@ -30,6 +30,7 @@ import org.highwater.core.time.Epochs;
  * <p>An envelope never shrinks, so whatever a storm added would be held long after it. A query that
  * has never had its headroom was admitted on a low estimate, and gets its larger envelope if it
  * would be admitted with that. One whose traffic has grown since gets only room that is plentiful.
+ * Pairs that shared a report cost nothing, so no envelope grows for them.
  */
 final class EnvelopeGrowth {
   /**
@@ -109,7 +110,9 @@ final class EnvelopeGrowth {
     retryAtEpoch.keySet().retainAll(subjects);
     for (PlannedQuery planned : plan.queries()) {
       Heard heard = latest.get(Subject.of(planned));
-      if (heard != null && heard.seen.traffic().total() > 0 && !isTight(planned, heard.seen)) {
+      if (heard != null
+          && heard.seen.traffic().pricedTotal() > 0
+          && !isTight(planned, heard.seen)) {
         confirmedOver.merge(Subject.of(planned), heard.contributors, Math::max);
       }
     }
@@ -160,15 +163,15 @@ final class EnvelopeGrowth {
 
   /** Whether half of the headroom is used up, on a logarithmic scale. */
   private boolean isTight(PlannedQuery planned, MatchedTraffic seen) {
-    return seen.partOf(planned.envelope()) * Math.sqrt(headroom) > 1;
+    return seen.priced().partOf(planned.envelope()) * Math.sqrt(headroom) > 1;
   }
 
   private Envelope wanted(
       PlannedQuery planned, MatchedTraffic seen, Reservations standing, CostModel model) {
     Envelope estimated =
         standing.matching(planned.measurement()).envelope(planned.query().threshold(), headroom);
-    double total = withHeadroom(seen.traffic().total(), estimated.total());
-    double busiest = withHeadroom(seen.traffic().busiestSwitch(), estimated.busiestSwitch());
+    double total = withHeadroom(seen.traffic().pricedTotal(), estimated.total());
+    double busiest = withHeadroom(seen.traffic().pricedBusiest(), estimated.busiestSwitch());
     Envelope raised =
         planned
             .envelope()

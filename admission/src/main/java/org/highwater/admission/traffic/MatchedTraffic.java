@@ -5,6 +5,11 @@ import org.highwater.core.plan.Envelope;
 
 /** What matched a query in one epoch. */
 public record MatchedTraffic(long epoch, Answer.Traffic traffic) {
+  /** As far as it costs anything. */
+  public MatchedTraffic priced() {
+    return new MatchedTraffic(epoch, traffic.priced());
+  }
+
   /** How much of the envelope it uses, in total or at the busiest switch. Above 1 it is outside. */
   public double partOf(Envelope envelope) {
     return Math.max(

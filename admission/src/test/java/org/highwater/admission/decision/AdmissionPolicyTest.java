@@ -530,6 +530,15 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void anEnvelopeDoesNotGrowForPairsThatSharedReports() {
+    network.carry(10_000).submit(spreaders(0.25));
+
+    network.carry(30_000).answerWithSharedReports(30_000 * TestNetwork.SWITCHES, 30_000);
+
+    assertThat(network.raise()).isFalse();
+  }
+
+  @Test
   void anEnvelopeGrowsWithItsTrafficWhileThereIsPlentyOfRoom() {
     network.carry(10_000).submit(spreaders(0.25));
     Envelope first = network.envelope();

@@ -237,17 +237,30 @@ final class TestNetwork {
   }
 
   void answer(double total, double busiest, String contributors) {
+    answer(total, busiest, contributors, "");
+  }
+
+  /** The same, with traffic that cost as if it were half of the envelope. */
+  void answerWithSharedReports(double total, double busiest) {
+    String priced =
+        ", \"priced_total\": %d, \"priced_busiest_switch\": %d"
+            .formatted((long) envelope().total() / 2, (long) envelope().busiestSwitch() / 2);
+    answer(total, busiest, "0", priced);
+  }
+
+  private void answer(double total, double busiest, String contributors, String priced) {
     String json =
         """
         {"query": "%s", "epoch": %d, "revision": 0, "status": "ok", "published_at_ms": 0,
          "contributors": "%s", "missing": "", "threshold": 1, "epsilon": 0, "delta": 0, "keys": [],
-         "traffic": {"total": %d, "busiest_switch": %d}}"""
+         "traffic": {"total": %d, "busiest_switch": %d%s}}"""
             .formatted(
                 QueryIds.of(queries.get(0).number()),
                 epoch,
                 contributors,
                 (long) total,
-                (long) busiest);
+                (long) busiest,
+                priced);
     policy.hear(AnswerJson.parse(json.getBytes(StandardCharsets.UTF_8)));
   }
 

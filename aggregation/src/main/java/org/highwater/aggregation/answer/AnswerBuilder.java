@@ -343,6 +343,10 @@ public final class AnswerBuilder {
       contributors = contributors.plus(base.contributors());
       inexact = inexact.plus(base.sampled());
       total = total == null ? null : AnswerExtension.sum(total, requireNonNull(base.total()));
+      traffic = AnswerExtension.trafficOfBoth(base, traffic);
+    }
+    if (traffic != null && wanted.query().measurement().lossyFilter()) {
+      traffic = covering(traffic, finding.keys(), contributors.size());
     }
     long now = Math.max(unixMs.getAsLong(), Epochs.closeMs(epoch));
     Answer.Status status =
@@ -365,7 +369,7 @@ public final class AnswerBuilder {
         finding.epsilon(),
         query.delta(),
         query.hasLimit() ? Rank.addedTo(finding.keys(), finding.unlistedUpper()) : finding.keys(),
-        base == null ? traffic : AnswerExtension.trafficOfBoth(base, traffic),
+        traffic,
         lists.numbers(),
         inexact,
         wanted.query().queryVersion(),
@@ -374,6 +378,19 @@ public final class AnswerBuilder {
         query.hasLimit() ? finding.unlistedUpper() : null,
         question.basis().leftOut(),
         null);
+  }
+
+  /** A switch cannot tell that a few of its pairs shared reports, but the keys' bounds may. */
+  private static Answer.Traffic covering(
+      Answer.Traffic traffic, List<Answer.ListedKey> keys, int contributors) {
+    long least = (long) Math.ceil(keys.stream().mapToDouble(Answer.ListedKey::lower).sum());
+    return least <= traffic.total()
+        ? traffic
+        : new Answer.Traffic(
+            least,
+            Math.max(traffic.busiestSwitch(), Math.ceilDiv(least, Math.max(1, contributors))),
+            traffic.pricedTotal(),
+            traffic.pricedBusiest());
   }
 
   /** The same answer, for a proposal at this time and with this reason. */
@@ -407,7 +424,7 @@ public final class AnswerBuilder {
 
   public static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
     return planned.query().measure().isDistinct()
-        ? new Answer.Traffic(declared.pairs(), declared.busiestPairs())
+        ? declared.trafficInPairs()
         : new Answer.Traffic(declared.mass(), declared.busiestMass());
   }
 

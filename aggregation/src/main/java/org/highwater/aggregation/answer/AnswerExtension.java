@@ -243,7 +243,9 @@ public final class AnswerExtension {
         ? null
         : new Answer.Traffic(
             sum(before.total(), added.total()),
-            Math.max(before.busiestSwitch(), added.busiestSwitch()));
+            Math.max(before.busiestSwitch(), added.busiestSwitch()),
+            sum(before.pricedTotal(), added.pricedTotal()),
+            Math.max(before.pricedBusiest(), added.pricedBusiest()));
   }
 
   static long sum(long one, long other) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.bound.SumNoise;
@@ -33,6 +34,11 @@ public final class ErrorSummary {
 
   private long busiestPairs;
 
+  /** The same, as if no two pairs had shared a report. */
+  private long pricedPairs;
+
+  private long busiestPriced;
+
   private int coarsestDevice = -1;
   private double coarsest = -1;
   private long coarsestMass;
@@ -61,7 +67,10 @@ public final class ErrorSummary {
             summary.mass(), summary.slack(), summary.startLevel(), summary.lossyFilter()),
         device,
         1);
-    long own = Math.round(summary.massAtStartLevel() / sampling.reportedPart(summary.startLevel()));
+    double priced = summary.massAtStartLevel() / sampling.reportedPart(summary.startLevel());
+    pricedPairs = AnswerExtension.sum(pricedPairs, Math.round(priced));
+    busiestPriced = Math.max(busiestPriced, Math.round(priced));
+    long own = Math.round(priced * summary.pairsACell());
     pairs = AnswerExtension.sum(pairs, own);
     busiestPairs = Math.max(busiestPairs, own);
   }
@@ -69,6 +78,8 @@ public final class ErrorSummary {
   public void add(ErrorSummary others) {
     pairs = AnswerExtension.sum(pairs, others.pairs);
     busiestPairs = Math.max(busiestPairs, others.busiestPairs);
+    pricedPairs = AnswerExtension.sum(pricedPairs, others.pricedPairs);
+    busiestPriced = Math.max(busiestPriced, others.busiestPriced);
     mass += Math.min(others.mass, Long.MAX_VALUE - mass);
     busiestMass = Math.max(busiestMass, others.busiestMass);
     for (int number = 0; others.sampledMass != null && number < Stratum.LIMIT; number++) {
@@ -132,6 +143,9 @@ public final class ErrorSummary {
       Arrays.stream(sampledMass).forEach(sink::varint);
     } else if (pairs > 0) {
       sink.varint(pairs).varint(busiestPairs);
+      if (pricedPairs != pairs || busiestPriced != busiestPairs) {
+        sink.varint(pricedPairs).varint(busiestPriced);
+      }
     }
     return sink.toByteString();
   }
@@ -159,6 +173,8 @@ public final class ErrorSummary {
     } else if (!rest.isEmpty()) {
       read.pairs = rest.getLong(0);
       read.busiestPairs = rest.getLong(1);
+      read.pricedPairs = rest.getLong(rest.size() - 2);
+      read.busiestPriced = rest.getLong(rest.size() - 1);
     }
     return read;
   }
@@ -223,8 +239,8 @@ public final class ErrorSummary {
     return pairs;
   }
 
-  long busiestPairs() {
-    return busiestPairs;
+  Answer.Traffic trafficInPairs() {
+    return new Answer.Traffic(pairs, busiestPairs, pricedPairs, busiestPriced);
   }
 
   public int startLevel() {

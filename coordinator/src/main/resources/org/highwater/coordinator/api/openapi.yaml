@@ -1748,9 +1748,17 @@ components:
         delta: {type: number}
         traffic:
           type: object
-          description: What matched the query at the contributors, in the unit of its envelope. Distinct pairs are estimated.
+          description: >-
+            What matched the query at the contributors, in the unit of its envelope. For a distinct count, each switch
+            estimates its different (key, item) pairs from a sample, and the total adds those up, so a pair counts once
+            at each switch. The estimate has no bound. Where keys have thousands of items it is usually within 5%, but
+            can be about 10% off. A switch whose duplicate filter is full counts repeats again.
           required: [total, busiest_switch]
-          properties: {total: {type: integer}, busiest_switch: {type: integer}}
+          properties:
+            total: {type: integer}
+            busiest_switch: {type: integer}
+            priced_total: {type: integer, description: "Only if a huge key's pairs shared reports: the smaller total that they cost as. The envelope grows by this."}
+            priced_busiest_switch: {type: integer, description: The same at one switch.}
         lists:
           type: object
           description: The version of each prefix list that the answer is by. Absent if the query uses none.

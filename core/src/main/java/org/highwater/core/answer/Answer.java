@@ -290,8 +290,20 @@ public record Answer(
   /**
    * The matching traffic of one epoch, in the unit of the query's envelope. Bytes and packets are
    * exact. Distinct pairs are estimated from the sampled ones, and count once at each switch.
+   *
+   * @param pricedTotal the traffic that the reports stand for one by one, which is what costs. It
+   *     is less than the total where many pairs of a huge key shared a report
+   * @param pricedBusiest the same at the switch that has most of it
    */
-  public record Traffic(long total, long busiestSwitch) {}
+  public record Traffic(long total, long busiestSwitch, long pricedTotal, long pricedBusiest) {
+    public Traffic(long total, long busiestSwitch) {
+      this(total, busiestSwitch, total, busiestSwitch);
+    }
+
+    public Traffic priced() {
+      return new Traffic(pricedTotal, pricedBusiest);
+    }
+  }
 
   /** Whether the bound is within what the query asked. */
   public enum Status {

@@ -177,6 +177,10 @@ public final class AnswerJson {
         json.writeObjectFieldStart("traffic");
         json.writeNumberField("total", answer.traffic().total());
         json.writeNumberField("busiest_switch", answer.traffic().busiestSwitch());
+        if (!answer.traffic().equals(answer.traffic().priced())) {
+          json.writeNumberField("priced_total", answer.traffic().pricedTotal());
+          json.writeNumberField("priced_busiest_switch", answer.traffic().pricedBusiest());
+        }
         json.writeEndObject();
       }
       if (!answer.lists().isEmpty()) {
@@ -340,8 +344,13 @@ public final class AnswerJson {
   }
 
   private static Answer.Traffic traffic(JsonNode json) {
+    long total = json.required("total").longValue();
+    long busiest = json.required("busiest_switch").longValue();
     return new Answer.Traffic(
-        json.required("total").longValue(), json.required("busiest_switch").longValue());
+        total,
+        busiest,
+        json.path("priced_total").asLong(total),
+        json.path("priced_busiest_switch").asLong(busiest));
   }
 
   private static @Nullable Double optionalNumber(JsonNode json, String field) {

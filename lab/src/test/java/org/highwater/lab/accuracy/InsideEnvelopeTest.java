@@ -29,6 +29,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -44,6 +45,7 @@ import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -371,9 +373,6 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-960: behind a lossy filter, a key's pairs that share a coupon count once",
-      withExceptions = AssertionError.class)
   void aCountOfOneHugeKeyStatesItsTrueTraffic() {
     IntFunction<List<Row>> flood = id -> rows(700_000, () -> Row.v4(anyAddress(), 7, 60));
     admit(1, flood, Stream.of("SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > 2000 WITHIN 30%"));
@@ -381,6 +380,39 @@ class InsideEnvelopeTest {
     run(flood, 1);
 
     assertThat(merge.merge().getFirst().traffic().total()).isCloseTo(700_000, withinPercentage(5));
+  }
+
+  /** Each switch has its own sources of the key, or all have the same. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 175000, false, 0",
+    "32, 22000, false, 0",
+    "64, 11000, false, 0",
+    "2, 700000, true, 0",
+    "1, 700000, false, 700000"
+  })
+  void soDoesOneWhoseHugeKeyIsAtManySwitchesOrAmongOthers(
+      int fleet, int sources, boolean same, int otherPairs) {
+    List<Row> shared = rows(same ? sources : 0, () -> Row.v4(anyAddress(), 7, 60));
+    IntFunction<List<Row>> flood =
+        id ->
+            Stream.of(
+                    same ? shared : rows(sources, () -> Row.v4(anyAddress(), 7, 60)),
+                    rows(otherPairs, () -> Row.v4(anyAddress(), random.nextLong(8, 20_000), 60)))
+                .flatMap(List::stream)
+                .toList();
+    admit(fleet, flood, Stream.of("SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > 2000 WITHIN 30%"));
+
+    run(flood, fleet);
+
+    Answer answer = merge.merge().getFirst();
+    Answer.Traffic traffic = answer.traffic();
+    long atEach = (long) sources + otherPairs;
+    assertThat(traffic.total())
+        .isCloseTo(fleet * atEach, withinPercentage(8))
+        .isGreaterThanOrEqualTo((long) answer.keys().getFirst().lower());
+    assertThat(traffic.busiestSwitch()).isCloseTo(atEach, withinPercentage(12));
+    assertThat(AnswerJson.parse(AnswerJson.write(answer)).traffic()).isEqualTo(traffic);
   }
 
   @Test

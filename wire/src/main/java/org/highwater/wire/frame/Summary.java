@@ -24,6 +24,9 @@ public record Summary(
     int recordThresholdCode,
     int evictionThresholdCode,
     int startLevel) {
+  /** Of {@link #pairsACell}. A byte then reaches 6,900, in steps of 3.5%. */
+  private static final double CODES_A_DOUBLING = 20;
+
   /**
    * Why a switch may have added more error to a sum than its queries allow. No bound depends on it.
    * The ordinals are sent and stored, and a later one outranks an earlier.
@@ -79,6 +82,24 @@ public record Summary(
   /** About the mass that a distinct count would have had at its start level. No bound uses it. */
   public double massAtStartLevel() {
     return variance > 0 ? Math.sqrt(variance) : (double) mass;
+  }
+
+  /**
+   * Of a distinct count, with its {@link #pairsACell}. It samples no records, so the field for that
+   * threshold has this.
+   */
+  public Summary withPairsACell(double pairs) {
+    long code = Math.round(CODES_A_DOUBLING * StrictMath.log(pairs) / StrictMath.log(2));
+    return new Summary(
+        mass, slack, variance, Math.clamp(code, 0, 0xff), evictionThresholdCode, startLevel);
+  }
+
+  /**
+   * About how many pairs each of a distinct count's reports stands for, since the lossy filter
+   * reports those of one key and coupon once. No bound uses it.
+   */
+  public double pairsACell() {
+    return recordThresholdCode == 0 ? 1 : StrictMath.pow(2, recordThresholdCode / CODES_A_DOUBLING);
   }
 
   /** Whether a distinct count ran behind the lossy filter. */
