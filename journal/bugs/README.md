@@ -610,6 +610,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [G-971](G-971-revocation-lowers-a-promised-envelope.md). A revocation in a quiet hour lowered a promised envelope
 - [I-877](I-877-fragments-degrade-port-queries.md). A few IPv6 fragments degraded queries on ports at sound routers
 - [L-971](L-971-one-faulty-node-stops-all.md). The receipts of one faulty coordinator could stop all the others
+- [L-972](L-972-a-switch-that-disagrees-is-a-witness.md). A switch that contradicted a sole voter's clock counted as its witness
 - [O-971](O-971-restore-without-revocations.md). A restore without `--dir` revived revoked certificates
 - [R-941](R-941-reports-thread-ends-silently.md). An exception ended the `reports` thread, and the process lived on
 - [R-942](R-942-restart-forgets-a-second-process.md). Restarted coordinators forgot that two processes had run as one switch

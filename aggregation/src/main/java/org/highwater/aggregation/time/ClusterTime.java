@@ -119,6 +119,9 @@ public final class ClusterTime {
   private volatile boolean hasHadProof;
   private volatile boolean hasHeardSwitches;
 
+  /** Half of the switches or fewer are heard, and their clocks are ahead of the voters'. */
+  private volatile boolean areFewAhead;
+
   public ClusterTime(String name, Clock clock) {
     this.name = name;
     this.clock = clock;
@@ -211,9 +214,13 @@ public final class ClusterTime {
     return !holds;
   }
 
-  /** Whether the second witness is the switches, and not the slowest voter. Safe for any thread. */
+  /**
+   * Whether the second witness is the switches, and not the slowest voter. A few switches that are
+   * ahead of the voters cannot dispute the time, but do not vouch for it either. Safe for any
+   * thread.
+   */
   public boolean hasHeardSwitches() {
-    return hasHeardSwitches;
+    return hasHeardSwitches && !areFewAhead;
   }
 
   /** Whether the two witnesses also agree. Safe for any thread. */
@@ -312,6 +319,7 @@ public final class ClusterTime {
     }
     long byVoters = voters.reached(switchesPassed.orElse(voters.slowest()));
     long switchesAheadMs = 0;
+    boolean fewAhead = areFewAhead;
 
     int half = catalog.enrolled().size() / 2;
     boolean agreeHere = connectedSwitches.countNear(byVoters, AGREEMENT_MS) > half;
@@ -344,6 +352,7 @@ public final class ClusterTime {
             areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
       }
       switchesAheadMs = areMost ? median - passed : 0;
+      fewAhead = !areMost && median > passed;
       wasConfirmed |= Math.abs(voters.reached(voters.slowest()) - median) <= AGREEMENT_MS;
     } else if (!switchesPassed.isKnown()) {
       // No switch can break a tie, so all the voters that are heard must agree.
@@ -358,6 +367,7 @@ public final class ClusterTime {
     set(
         areVotersAhead ? witness : byVoters,
         areVotersAhead ? byVoters - witness : -switchesAheadMs);
+    areFewAhead = fewAhead;
     hasHeardSwitches = switchesPassed.isKnown();
     lacksSwitches = !hasHeardSwitches && !catalog.enrolled().isEmpty();
     if (hasHeardSwitches

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
@@ -74,6 +75,24 @@ class ClusterTimeTest {
     time.hearSwitches(LongStream.of(offsetsMs), LongStream.of(offsetsMs), ids, 0);
     time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
     assertThat(time.provenOffsetMs().equals(OptionalLong.of(0))).isEqualTo(isProven);
+  }
+
+  /** L-972. Five of the 20 switches are heard, and the log has counted none. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "25000, false"})
+  void aFewSwitchesVouchForASoleVotersClockOnlyIfTheyAreNotAheadOfIt(long aheadMs, boolean vouch) {
+    AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
+    ClusterTime sole = new ClusterTime("a", Clock.of(nowMs::get));
+    long[] offsetsMs = LongStream.generate(() -> aheadMs).limit(5).toArray();
+    BitSet ids = new BitSet();
+    ids.set(0, 5);
+    sole.hearSwitches(LongStream.of(offsetsMs), LongStream.of(offsetsMs), ids, 0);
+    sole.update(ONE_VOTER, 0);
+    nowMs.addAndGet(TimeBudget.SWITCH_WAIT_MS);
+    sole.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
+
+    assertThat(sole.isKnown()).isTrue();
+    assertThat(sole.hasHeardSwitches()).isEqualTo(vouch);
   }
 
   /** L-25. */

@@ -177,7 +177,7 @@ public interface Fleet {
     return false;
   }
 
-  /** False while no switch's clock has counted, and the slowest voter's stands in for theirs. */
+  /** False while no switch's clock has counted, or only a few that are ahead of the voters'. */
   default boolean hasHeardSwitchClocks() {
     return true;
   }

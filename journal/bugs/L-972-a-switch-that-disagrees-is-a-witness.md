@@ -1,0 +1,20 @@
+# L-972. A switch that contradicted a sole voter's clock counted as its witness
+
+**Fixed.** After a forced start, a sole voter with a slow clock could begin, and so could publish an epoch again.
+
+## How it showed
+
+`HistoriesIT.theSwitchesKeepASlowClockFromPublishingAnEpochAgain` failed once in a whole build. The voter's clock was 25 s slow, and it was ready. Its log had a `Begin` 5.3 s after it had caught up, and 140 ms before it first said that the clocks disagree.
+
+## Cause
+
+This is inferred from those times. The log had not yet counted any switch as installed, so no proof by most switches was needed. For five seconds only one of the two switches was heard, which we did not trace.
+After that wait a few switches count. A few that are ahead of the voters may not dispute the time, or one wrong clock could stop a cluster. But they were still taken as the second clock that `Begin` needs.
+
+## Fix
+
+`ClusterTime.hasHeardSwitches` is false while only a few switches are heard and they are ahead. The sole voter then waits for more switches, or for its clock to be corrected.
+
+## Test
+
+`ClusterTimeTest.aFewSwitchesVouchForASoleVotersClockOnlyIfTheyAreNotAheadOfIt`.
