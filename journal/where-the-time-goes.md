@@ -109,6 +109,8 @@ A submission took 737 ms at the median, and 8.2 s at the p99, over the whole run
 
 ## What stands in the way
 
+This was our reading after the second run. The first item's guess [was wrong](warm-links.md#are-the-stalls-bbrs), and so was [the third's](short-merge.md#a-guess-that-died-with-its-query).
+
 In calm, the coordinators wait for over half of the time, so less work would gain little. In the order of their size:
 
 1. **Stalls of about 200, 400 or 600 ms between two steps,** with nothing computing. Five of seven epochs that we read step by step had one. In one, the last counts left at 520 ms and their totals at 1,139.
@@ -123,3 +125,49 @@ With two of five killed, every epoch waited for its cutoff at 1,750 ms, and thre
 
 The question: what is the p99 over 300 epochs with real switches in three sites, now that [BBR is restarted](warm-links.md#are-the-stalls-bbrs) and guesses outlive their queries? And do a lost site and two deaths in a storm keep the deadline after [their fixes](storms-and-failures.md)?
 The cluster is the same, with a second machine for clients, so that the first can count answers exactly while the faults are run.
+
+It ran at `a666d43f`, with seed 904517, and took 227 core-hours. Both runs admitted 497 queries, in 3.8 and 2.1 s. No answer was wrong or missing: 225,150 were checked for form and planted keys, and 69 against exact counts.
+
+```sh
+highwater lab bench --cluster fleet/cluster.json --warm-up 3 --epochs 300 --oracle-seconds 200   # calm
+highwater lab bench --cluster fleet/cluster.json --warm-up 3 --epochs 66 --oracle-seconds 60     # the faults
+```
+
+**In calm the median was 1,002 ms and the p99 2,726 ms, against targets of 700 and 1,000.** One epoch of the 300 was late, at 4,082 ms, and 16 lacked over 0.1% of the switches. By the strict measure, in which such an epoch counts as infinitely late, there is no finite p99.
+Every answer was `ok`. The coordinators used 27 CPU-seconds an epoch, and a submission took 679 ms at the median and 2.2 s at the p99. Churn had 1,488 of 1,524 queries admitted.
+
+These hosts were rougher than the second run's. **One machine of 100 switches lost 54% of its time to its host,** two lost a third, and one coordinator a fifth. So the median does not show what the changes gained, and no run has timed them by themselves.
+
+| calm epochs, by the last answer read | how many | what we saw |
+| --- | ---: | --- |
+| all | 300 | 549 to 4,082 ms; the quickest tenth took up to 742, and the slowest tenth at least 2,167 |
+| over 1.5 s | 87 | in 66, the last seal to be read was from that one machine |
+| every seal made within 150 ms | 96 | a median of 897 ms |
+| the late one | 1 | a coordinator's links were late for 0.8 s, from 1.35 s after the close |
+| with 68% of the switches, on time | 1 | the third site's only coordinator was silent for about a second, from 1.3 s after the close |
+
+The two coordinators that were killed took their recordings with them, so "last read" is of the other three, and this run has no table of phases.
+
+| the rest | epochs | wait: median; worst | switches in revision 0 |
+| --- | ---: | --- | --- |
+| the first after the mix was admitted, on cold processes; on warm ones | 1; 1 | **3,886**; 1,647 | 3,996; all |
+| a site of two coordinators cut off for 28 s, from the middle of an epoch | 6 | 792; 1,704 | exactly the other sites' 2,700 |
+| its return | 3 | 2,186; **3,170** | 3,909, 3,986 and all |
+| a storm | 12 | 2,317; 2,496 | 3,979 to 3,998 |
+| the leader and one of another site killed in it, and not restarted | 13 | 2,498; **3,299** | 3,983 to all |
+
+After the kills one epoch of 13 was late, where the second run had six of seven, and the fewest switches were 99.6%, where it had 83%. In the storm 99.4% of the answers were `ok`. That same starved machine had the last seal to be read in 22 of its 25 epochs.
+This commit did not wait for spare copies while a site was away. [That wait is back](bugs/K-2021-large-epochs-do-not-wait-for-copies.md), since its absence could lose a report, and it costs about 600 ms in such epochs.
+
+### What stands in the way now
+
+1. **The slowest machine.** The contract lets an answer go ahead without 0.1% of the switches, and one machine here has 2.5%. No change to the merge can remove that. The p99 needs switches with processors of their own, which these shared machines cannot give.
+2. **A stall of a coordinator after the cutoff** leaves no time for a second merge ([K-16](bugs/K-16-time-budgets-exceeded.md)). It caused the only late calm answer.
+3. **The busiest switches' last frames.** The last seal was made at 194 ms at the median, and read at 445.
+4. **The first epoch of cold processes** ([the record](the-first-epoch.md)).
+
+## A full link on one of those machines
+
+While it was idle, the second machine for clients ran `LiveLinkBenchmark --workload carrier,seed=318806 --threads 4 --epochs 60` at `a666d43f`, on four of its cores. Admission took 414 queries, and packets came from memory at 12 million a second.
+The gate used about 0.6 cores and the switch 1.5, and nothing was degraded. **Six of the 60 epochs dropped packets,** 21 million of 3.6 billion, all of which were counted as dropped, and the latest seal was 178 ms late. The cold first epoch, before those, dropped 26 million.
+The host withheld 161 s from that machine meanwhile, and the ring holds 170 ms, so that is the likely cause. [An earlier run](the-gate.md), at a raised priority, dropped none.

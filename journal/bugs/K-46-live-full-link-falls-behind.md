@@ -6,7 +6,7 @@
 
 Found by a model that reviewed the journal and the docs, and had not written the code.
 
-With a forced plan, [a full link](../dividing-packets-among-threads.md) fell 8.7 s behind in its first epoch. [Later runs](../../docs/performance.md#one-full-link) had 10 to 170 ms on two threads. A capture's rings hold 12 to 27 ms.
+With a forced plan, [a full link](../dividing-packets-among-threads.md) fell 8.7 s behind in its first epoch. [Later runs](../runs/results-before-0.2.0.md#one-full-link) had 10 to 170 ms on two threads. A capture's rings hold 12 to 27 ms.
 
 ## Cause
 

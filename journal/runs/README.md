@@ -5,6 +5,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Benchmarks
 
+- [Results before 0.2.0](results-before-0.2.0.md)
 - [Intake and floods beside nfdump, pmacct and FastNetMon](intake-and-floods-beside-peers.md)
 - [The main job after the earlier sort](after-the-earlier-sort.md)
 - [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
