@@ -8,12 +8,13 @@
 
 ## Cause
 
-This is inferred from those times. The log had not yet counted any switch as installed, so no proof by most switches was needed. For five seconds only one of the two switches was heard, which we did not trace.
+This is inferred from those times. The log had not yet counted any switch as installed, so no proof by most switches was needed. For five seconds only one of the two switches was heard, probably the one that had connected before the voter caught up. In passing runs, too, the clocks first disagree after 5.3 s.
 After that wait a few switches count. A few that are ahead of the voters may not dispute the time, or one wrong clock could stop a cluster. But they were still taken as the second clock that `Begin` needs.
 
 ## Fix
 
 `ClusterTime.hasHeardSwitches` is false while only a few switches are heard and they are ahead. The sole voter then waits for more switches, or for its clock to be corrected.
+A second reader found that a non-voter would still pass those switches on as a witness, to a voter that had restarted. It no longer does.
 
 ## Test
 

@@ -293,7 +293,9 @@ public final class ClusterTime {
       toldClocksMs = now;
       ClockReadings.Builder readings =
           homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
-      if (switchesPassed.isKnown()) {
+      // A peer that has restarted would take it for a witness, and needs no proof beside it.
+      boolean wouldMislead = areFewAhead && installed == 0;
+      if (switchesPassed.isKnown() && !wouldMislead) {
         readings.setPassedUnixMs(now + switchesPassed.get()).setPassedByFew(basis == Basis.FEW);
       }
       if (wasAskedForProof && isInTouch) {

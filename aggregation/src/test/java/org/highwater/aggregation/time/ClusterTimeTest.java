@@ -93,6 +93,16 @@ class ClusterTimeTest {
 
     assertThat(sole.isKnown()).isTrue();
     assertThat(sole.hasHeardSwitches()).isEqualTo(vouch);
+
+    ClusterTime restarted = new ClusterTime("a", Clock.of(nowMs::get));
+    PeerHeartbeat.Builder question = PeerHeartbeat.newBuilder();
+    restarted.describe(question);
+    sole.hear("b", question.build());
+    PeerHeartbeat.Builder reply = PeerHeartbeat.newBuilder();
+    sole.describe(reply);
+    restarted.hear("b", reply.build());
+    restarted.update(ONE_VOTER, 0);
+    assertThat(restarted.hasHeardSwitches()).as("by a peer's word").isEqualTo(vouch);
   }
 
   /** L-25. */
