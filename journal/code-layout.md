@@ -86,3 +86,22 @@ Three alternating runs on a 32-core AMD EPYC VM, of JMH's `PacketPath -p queries
 | reports merged | 44.2, 43.6, 44.8 | 42.7, 40.2, 42.3 |
 
 The last row is 4.5% lower at the median, and lower in every pair. Each run draws new traffic, and JMH's own error is wider than that.
+
+## What 0.2.0 added and removed
+
+These are lines of Java under `src/main`, by `git diff -M --numstat 2fe60105 fc993a9e`. Leaving out the lab, **the source grew by 23,300 lines.** We did not separate the new features' part of that.
+
+| module | added | removed | mostly for |
+| --- | ---: | ---: | --- |
+| `aggregation` | 6,130 | 985 | sites, the short merge, cheap revisions, ranges, standby collectors |
+| `coordinator` | 5,716 | 1,650 | series, the overview, alerts and routes |
+| `agent` | 4,134 | 495 | the gate, the spool, sites |
+| `traffic` | 3,827 | 3,860 | XDP and stated facts, in place of guesses |
+| `state` | 2,947 | 91 | history |
+| `cli` | 2,962 | 464 | `apply`, `setup`, series |
+| `core` | 2,433 | 325 | the new kinds of query |
+| `admission` | 1,581 | 289 | chosen thresholds, the start's price |
+| five smaller ones | 2,243 | 473 | |
+| `lab` | 6,430 | 1,636 | sites, the rough fleet, the one checker |
+
+`traffic` was meant to end 1,500 lines shorter, and is as long as it was. Several older designs still stand beside their successors: one provisional merge, revisions by a whole merge, and the reserve for floods of small packets.

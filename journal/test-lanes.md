@@ -74,3 +74,12 @@ A class-data archive for the tests' JVMs was not built: loading classes is about
 - `select-jdk-toolchain` is not marked as thread-safe, in 3.2.0 or 3.3.0, and warned 17 times in each build. `.mvn/jvm.config` hides that.
 - Spotless runs in Maven's JVM, which cannot parse newer syntax. `./format` calls google-java-format on the new JDK. With long strings left alone, as Spotless had it, it changed no file.
 - The workflow in `.github` now names Debian 13, which ships JDK 25. That has not been run.
+
+## At 0.2.0
+
+The whole build took 26 minutes on 28 cores at `1939f03f`, where 14 on 32 were wanted. It passed 4,961 tests and failed one, which was [a bug of the product](bugs/L-972-a-switch-that-disagrees-is-a-witness.md).
+
+`mvn verify -Dquick` ran four times on two cores of a busy machine, as the code changed. The last passed, in 13.6 minutes, where 6 were wanted. Two of the others met changes that were then corrected.
+The first found a race in `SeriesTest`, which deleted a folder file by file while the running coordinator removed it too. It now moves the folder away.
+
+`ScenariosIT` runs four clusters at once, and has had eight cores in place of five since `091a7f3a`. Its limits are unchanged, but a second reader judged that less strict.
