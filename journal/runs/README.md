@@ -31,6 +31,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Fault tests, and checks of the promises
 
+- [The five promises, on 0.2.0](promises-on-0.2.0.md)
 - [The five promises, with moved switches and hiccups](promises-with-moved-switches-and-hiccups.md)
 - [The scripts of earlier bugs, run again](earlier-bugs-run-again.md)
 - [The five promises, with early counts and a drained site](promises-on-the-new-report-path.md)
