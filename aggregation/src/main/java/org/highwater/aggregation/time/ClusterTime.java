@@ -119,7 +119,7 @@ public final class ClusterTime {
   private volatile boolean hasHadProof;
   private volatile boolean hasHeardSwitches;
 
-  /** Half of the switches or fewer are heard, and their clocks are ahead of the voters'. */
+  /** Half of the switches or fewer are heard, and their clocks are ahead of a sole voter's. */
   private volatile boolean areFewAhead;
 
   public ClusterTime(String name, Clock clock) {
@@ -216,7 +216,7 @@ public final class ClusterTime {
 
   /**
    * Whether the second witness is the switches, and not the slowest voter. A few switches that are
-   * ahead of the voters cannot dispute the time, but do not vouch for it either. Safe for any
+   * ahead of a sole voter cannot dispute the time, but do not vouch for it either. Safe for any
    * thread.
    */
   public boolean hasHeardSwitches() {
@@ -293,9 +293,8 @@ public final class ClusterTime {
       toldClocksMs = now;
       ClockReadings.Builder readings =
           homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
-      // A peer that has restarted would take it for a witness, and needs no proof beside it.
-      boolean wouldMislead = areFewAhead && installed == 0;
-      if (switchesPassed.isKnown() && !wouldMislead) {
+      // A sole voter that has restarted would take those few for its witness.
+      if (switchesPassed.isKnown() && !areFewAhead) {
         readings.setPassedUnixMs(now + switchesPassed.get()).setPassedByFew(basis == Basis.FEW);
       }
       if (wasAskedForProof && isInTouch) {
@@ -354,7 +353,7 @@ public final class ClusterTime {
             areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
       }
       switchesAheadMs = areMost ? median - passed : 0;
-      fewAhead = !areMost && median > passed;
+      fewAhead = voters.seats() == 1 && !areMost && median > passed;
       wasConfirmed |= Math.abs(voters.reached(voters.slowest()) - median) <= AGREEMENT_MS;
     } else if (!switchesPassed.isKnown()) {
       // No switch can break a tie, so all the voters that are heard must agree.

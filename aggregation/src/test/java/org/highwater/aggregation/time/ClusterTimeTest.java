@@ -77,12 +77,15 @@ class ClusterTimeTest {
     assertThat(time.provenOffsetMs().equals(OptionalLong.of(0))).isEqualTo(isProven);
   }
 
-  /** L-972. Five of the 20 switches are heard, and the log has counted none. */
+  /** L-972. Five of the 20 switches are heard. */
   @ParameterizedTest
-  @CsvSource({"0, true", "25000, false"})
-  void aFewSwitchesVouchForASoleVotersClockOnlyIfTheyAreNotAheadOfIt(long aheadMs, boolean vouch) {
+  @CsvSource({"0, 0, true", "25000, 0, false", "25000, 20, false"})
+  void aFewSwitchesVouchForASoleVotersClockOnlyIfTheyAreNotAheadOfIt(
+      long aheadMs, int installed, boolean vouch) {
     AtomicLong nowMs = new AtomicLong(1_800_000_000_000L);
     ClusterTime sole = new ClusterTime("a", Clock.of(nowMs::get));
+    sole.setInstalledSwitches(installed);
+    sole.hearCarried(aheadMs);
     long[] offsetsMs = LongStream.generate(() -> aheadMs).limit(5).toArray();
     BitSet ids = new BitSet();
     ids.set(0, 5);

@@ -177,7 +177,7 @@ public interface Fleet {
     return false;
   }
 
-  /** False while no switch's clock has counted, or only a few that are ahead of the voters'. */
+  /** False while no switch's clock has counted, or only a few that are ahead of a sole voter's. */
   default boolean hasHeardSwitchClocks() {
     return true;
   }
