@@ -27,7 +27,7 @@ But a non-voter passed those switches on as a witness to a voter that had restar
 | `fc993a9e3` | no | not tried | 0 |
 | `fc993a9e3` | yes, and the proven time was carried, as without a reboot | 0 | **100** |
 
-So `fc993a9e3` closes only the first case. A carried time that is ahead also proves a slow clock. Without its condition `installed == 0` the last figure is 0 too, but we ran no other test on that.
+So `fc993a9e3` closes only the first case. A carried time that is ahead also proves a slow clock. Without its condition `installed == 0` the last figure is 0 too, but we ran no other test on that. `f9e5321b` then removed that condition for a sole voter, and its test has the case.
 
 **A distinct count's traffic** (`635ffa62e`). Stored answers are not rewritten. One without the two new fields reads as if they equalled the old ones, and they are written only if they differ. A window's saved summary reads likewise. The new floor does not put a window's keys into one epoch's traffic.
 
