@@ -78,6 +78,7 @@ A class-data archive for the tests' JVMs was not built: loading classes is about
 ## At 0.2.0
 
 The whole build took 26 minutes on 28 cores at `1939f03f`, where 14 on 32 were wanted. It passed 4,961 tests and failed one, which was [a bug of the product](bugs/L-972-a-switch-that-disagrees-is-a-witness.md).
+At `f9e5321b`, on all 32 cores, it passed all 5,001 tests in 24 minutes.
 
 `mvn verify -Dquick` ran four times on two cores of a busy machine, as the code changed. The last passed, in 13.6 minutes, where 6 were wanted. Two of the others met changes that were then corrected.
 The first found a race in `SeriesTest`, which deleted a folder file by file while the running coordinator removed it too. It now moves the folder away.
