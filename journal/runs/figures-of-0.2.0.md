@@ -64,6 +64,21 @@ All but the last are recorded `kestrel`, rough, with five coordinators. The roug
 - The four runs in three sites failed only the criterion that all 500 be admitted. `botnet` passed, and listed the /22 in its first epoch.
 - **The live storm failed the criterion that 99.9% contribute.** Its five storm epochs took 1,793 to 2,090 ms and lacked about 1% of the switches, which were busy ones: the least share of traffic or of the busiest switches was 62.9%. The generators share the 32 cores with the product, which is our guess at the cause. We did not trace it.
 
+## Against the baseline: spoilt by the host
+
+`./highwater lab bench --epochs 8 --warm-up 4 --oracle-seconds 0` alternated `6eb0c89` and `a666d43fc` on `wide`, with real switches on the same 32 cores. The host withheld much of the time, so **no speed ratio follows,** and no run passed. We did not repeat it.
+
+| commit | seed | admitted | `ok` | switches; traffic | median wait, ms | longest | missing answers | core-seconds withheld |
+| --- | ---: | ---: | ---: | --- | ---: | ---: | ---: | ---: |
+| `6eb0c89` | | did not end in 170 s | | | | | | 1,927 |
+| `a666d43fc` | 18923 | 498 | 97.6% | **13.6%; 4.1%** | 2,462 | infinite | 0 | 1,063 |
+| `6eb0c89` | | did not end in 170 s | | | | | | 1,527 |
+| `a666d43fc` | 529679 | 498 | 100% | 98.4%; **50.3%** | 2,012 | 2,202 | 0 | 564 |
+| `6eb0c89` | 131568 | 164 | 57.5% | 32.2%; 15.9% | 44,319 | infinite | 568 | 585 |
+| `a666d43fc` | 144466 | 497 | 100% | 99.98%; 98.7% | 529 | 1,868 | 0 | 228 |
+
+No answer was wrong in its form or its planted keys, and none was counted exactly. The release admits three times as many queries, and on starved cores its first answers lack most of the traffic.
+
 ## Not run
 
-Time ran out before `storm-tenfold`, the storm with two kills on a rough fleet, and the comparison with the baseline on `wide`.
+Time ran out before `storm-tenfold`, and the storm with two kills on a rough fleet.
