@@ -42,7 +42,7 @@ final class Builds {
         lib,
         "wire",
         "tls/WireVersion",
-        "List.of(%d)".formatted(NEXT_WIRE - 1),
+        "List.of(%d, %d)".formatted(WireVersion.oldest(), WireVersion.newest()),
         "List.of(%d, %d)".formatted(NEXT_WIRE - 1, NEXT_WIRE));
     change(
         lib,

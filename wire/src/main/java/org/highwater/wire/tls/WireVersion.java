@@ -21,7 +21,7 @@ public final class WireVersion {
    */
   public static final int FIRST = 9;
 
-  private static final List<Integer> SPOKEN = List.of(9);
+  private static final List<Integer> SPOKEN = List.of(9, 10);
   private static final String PREFIX = "highwater/";
 
   /** Lets the handshake finish without a match, so that the refusal can name the other end. */
