@@ -33,6 +33,10 @@ public enum Promise {
   NOT_LOST(
       2, "through any outage, a switch that was away for 30 s at most is in the last revision"),
   LATE_REPORTS(2, "a healthy or briefly held switch that is missing appears in a revision in time"),
+  PRESENT(2, "no backlog costs a current first answer its deadline or a healthy switch"),
+  BACKLOG_ENDS(2, "beside a dead switch and a lagging one, first_revisable_epoch moves on"),
+  MEMORY_FLAT(0, "once a backlog has gone, the memory that holds reports does not grow"),
+  HOMES(0, "a coordinator that was paused gets switches back, though old epochs are open"),
   EXPORTS(2, "a healthy switch that waits for its router is in a revision within 40 s"),
   NEW_QUERY(2, "in outages too, a new query's first answer gets the switches that older ones get"),
   LIST_SWITCHES(2, "in outages too, a query with a list gets the switches that the others get"),
@@ -80,7 +84,13 @@ public enum Promise {
 
   /** Whether only the simulation sees enough to check it. */
   boolean isOnlySimulated() {
-    return this == UNDAMAGED || this == NOTICE_TRUE || this == NOTICE_COMES;
+    return this == PRESENT
+        || this == BACKLOG_ENDS
+        || this == MEMORY_FLAT
+        || this == HOMES
+        || this == UNDAMAGED
+        || this == NOTICE_TRUE
+        || this == NOTICE_COMES;
   }
 
   public int number() {

@@ -52,6 +52,9 @@ public final class Simulation {
    */
   public static Result run(
       long seed, Scenario scenario, List<FaultKind> kinds, @Nullable Consumer<String> narrator) {
+    if (scenario == Scenario.UNHEALTHY_FLEET) {
+      return BacklogRun.drawn(seed, kinds, narrator).finish();
+    }
     SplittableRandom random = new SplittableRandom(seed);
     Timeline timeline = new Timeline(narrator);
     SimulatedCluster cluster = new SimulatedCluster(scenario, timeline, random.split());
@@ -67,16 +70,18 @@ public final class Simulation {
       checks = findings.checked();
       violations.addAll(findings.violations());
     } catch (RuntimeException e) {
-      violations.add(
-          "Threw: at "
-              + Timeline.label(timeline.nowMs())
-              + ", "
-              + e
-              + " in "
-              + Arrays.stream(e.getStackTrace()).limit(4).toList());
+      violations.add(describe(e, timeline));
     }
     long virtualMs = timeline.nowMs() - Timeline.START_MS;
     return new Result(
         seed, scenario, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
+  }
+
+  static String describe(RuntimeException e, Timeline timeline) {
+    return "Threw: at %s, %s in %s"
+        .formatted(
+            Timeline.label(timeline.nowMs()),
+            e,
+            Arrays.stream(e.getStackTrace()).limit(4).toList());
   }
 }

@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** The real report path, state machine and proposals of one coordinator, on a simulated host. */
 public final class CoordinatorProcess {
   private static final int WORKERS = 4;
-  private static final long HELD_BYTES = 1 << 30;
   private static final int MAINTENANCE_MS = 2_500;
   private static final long RETENTION_MS = 3_600_000;
 
@@ -57,6 +56,9 @@ public final class CoordinatorProcess {
   /** From its next start. The usual traffic never has so many. */
   long largeEpochBytes = TimeBudget.soloMergeBytes(WORKERS);
 
+  /** The memory for reports, from its next start. */
+  long poolBytes = 1 << 30;
+
   boolean votes = true;
 
   /** Empty for the default site. */
@@ -76,6 +78,7 @@ public final class CoordinatorProcess {
   private final ConsensusModel consensus;
   private final Observations seen;
   private final SplittableRandom random;
+  private ChunkPool pool = new ChunkPool(0);
   private @Nullable Replica replica;
   private @Nullable ReportNode node;
   private @Nullable DeliveryConfirmer confirmer;
@@ -117,6 +120,7 @@ public final class CoordinatorProcess {
     AnswerProposer proposals =
         new AnswerProposer(replica.state, replica, this::timeMs, host, metrics);
     turns.clear();
+    pool = new ChunkPool(poolBytes);
     node =
         new ReportNode(
             host.name(),
@@ -128,7 +132,7 @@ public final class CoordinatorProcess {
                 this::work,
                 WORKERS,
                 random.split(),
-                new ChunkPool(HELD_BYTES),
+                pool,
                 disk,
                 timeBudget,
                 largeEpochBytes),
@@ -223,6 +227,25 @@ public final class CoordinatorProcess {
       requireNonNull(confirmer).run();
       host.after(ReportNode.TICK_MS, () -> awaitSwitches(query, onConfirmed));
     }
+  }
+
+  /** What its reports take of its memory and its disk. */
+  public long heldBytes() {
+    return pool.usedBytes() + disk.usedBytes();
+  }
+
+  /** No answer can be committed, and no report saved, for so long. */
+  public void fillDisk(long forMs) {
+    diskRoom = DiskRoom.NO_ANSWERS;
+    disk.isFull = true;
+    network
+        .timeline()
+        .after(
+            forMs,
+            () -> {
+              diskRoom = DiskRoom.AMPLE;
+              disk.isFull = false;
+            });
   }
 
   ClusterState state() {

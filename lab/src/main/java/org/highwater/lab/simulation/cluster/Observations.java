@@ -146,6 +146,11 @@ public final class Observations {
         .collect(Collectors.toMap(entry -> entry.getKey().low(), Map.Entry::getValue));
   }
 
+  /** As the log has it. */
+  public long firstRevisableEpoch() {
+    return committed.answers().finalizedBelowEpoch();
+  }
+
   ClusterState state() {
     return committed;
   }

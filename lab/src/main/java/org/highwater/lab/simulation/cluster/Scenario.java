@@ -45,7 +45,10 @@ public enum Scenario {
    * As {@link #SITES}, in five sites of three coordinators, of which one votes. The system property
    * {@code highwater.simulation.layout} gives another size, such as {@code 10x4}.
    */
-  MANY_SITES(1);
+  MANY_SITES(1),
+
+  /** An {@link UnhealthyFleet} in three sites, under faults that leave long backlogs. */
+  UNHEALTHY_FLEET(1);
 
   /** How many times its usual traffic a busy switch has in a storm. */
   final int stormFactor;
@@ -67,6 +70,6 @@ public enum Scenario {
   }
 
   public boolean hasSites() {
-    return this == SITES || this == FAR_SITES || this == MANY_SITES;
+    return this == SITES || this == FAR_SITES || this == MANY_SITES || this == UNHEALTHY_FLEET;
   }
 }

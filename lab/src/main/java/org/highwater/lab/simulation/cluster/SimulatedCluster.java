@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.agent.Switch;
@@ -35,7 +36,9 @@ public final class SimulatedCluster {
   private record Layout(int sites, int coordinators) {
     static Layout of(Scenario scenario, SplittableRandom random) {
       if (scenario != Scenario.MANY_SITES) {
-        return new Layout(3, random.nextInt(3) == 0 ? MOST_VOTERS : 3);
+        // The unhealthy fleet's runs are long, and five coordinators take three times as long.
+        int oneIn = scenario == Scenario.UNHEALTHY_FLEET ? 8 : 3;
+        return new Layout(3, random.nextInt(oneIn) == 0 ? MOST_VOTERS : 3);
       }
       String[] size = System.getProperty("highwater.simulation.layout", "5x3").split("x", 2);
       int sites = Integer.parseInt(size[0]);
@@ -67,6 +70,9 @@ public final class SimulatedCluster {
 
   /** By id, what a switch reads when it next starts. */
   IntFunction<RecordSource> sources;
+
+  /** By id, the frames in each report of a {@link PaddingSwitch} that starts from now on. */
+  IntUnaryOperator paddingFrames = id -> PaddingSwitch.FRAMES;
 
   public SimulatedCluster(Scenario scenario, Timeline timeline, SplittableRandom random) {
     this.scenario = scenario;
@@ -261,10 +267,17 @@ public final class SimulatedCluster {
     List<String> addresses =
         coordinators.stream().map(each -> each.member().getSwitches()).toList();
     if (traffic.isPadding(id)) {
-      host.loop(
+      PaddingSwitch padding =
           new PaddingSwitch(
-                  id, addresses, network.dialerOf(host), host, SimulatedSpool.on(host), random)
-              ::poll);
+              id,
+              paddingFrames.applyAsInt(id),
+              addresses,
+              network.dialerOf(host),
+              host,
+              SimulatedSpool.on(host),
+              random);
+      padding.sendsStatistics = scenario == Scenario.UNHEALTHY_FLEET;
+      host.loop(padding::poll);
       return;
     }
     Switch node =

@@ -22,17 +22,32 @@ final class SimulatedDisk implements ReportDisk {
   private final Map<Long, Integer> synced = new TreeMap<>();
 
   private int powerLosses;
+  private long usedBytes;
 
   /** How many writes it has been given. */
   int saves;
+
+  /** As the real files do, it silently leaves out the records that would pass this. */
+  long limitBytes = Long.MAX_VALUE;
+
+  boolean isFull;
 
   SimulatedDisk(Host host) {
     this.host = host;
   }
 
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  private static long bytesOf(List<byte[]> records) {
+    return records.stream().mapToLong(each -> each.length).sum();
+  }
+
   void erase() {
     epochs.clear();
     synced.clear();
+    usedBytes = 0;
   }
 
   @Override
@@ -43,6 +58,7 @@ final class SimulatedDisk implements ReportDisk {
       epochs.forEach(
           (epoch, records) ->
               records.subList(synced.getOrDefault(epoch, 0), records.size()).clear());
+      usedBytes = epochs.values().stream().mapToLong(SimulatedDisk::bytesOf).sum();
     }
     return new TreeMap<>(epochs);
   }
@@ -53,7 +69,16 @@ final class SimulatedDisk implements ReportDisk {
     host.after(
         WRITE_MS,
         () -> {
-          records.forEach(epochs.computeIfAbsent(epoch, unused -> new ArrayList<>())::add);
+          List<byte[]> saved = epochs.computeIfAbsent(epoch, unused -> new ArrayList<>());
+          long roomBytes = isFull ? 0 : limitBytes - usedBytes();
+          for (byte[] record : records) {
+            roomBytes -= record.length;
+            if (roomBytes < 0) {
+              break;
+            }
+            saved.add(record);
+            usedBytes += record.length;
+          }
           onDone.run();
         });
   }
@@ -73,6 +98,7 @@ final class SimulatedDisk implements ReportDisk {
     host.after(
         WRITE_MS,
         () -> {
+          usedBytes -= bytesOf(epochs.getOrDefault(epoch, List.of()));
           epochs.remove(epoch);
           synced.remove(epoch);
         });

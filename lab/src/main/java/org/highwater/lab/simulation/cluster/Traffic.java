@@ -54,6 +54,7 @@ public final class Traffic {
         switch (scenario) {
           case FLOODS -> 24;
           case MANY_SITES -> 20;
+          case UNHEALTHY_FLEET -> UnhealthyFleet.COUNTING_SWITCHES;
           case FLOODED_FLEET -> 3_000;
           default -> switches;
         };
@@ -62,7 +63,11 @@ public final class Traffic {
   }
 
   public int switches() {
-    return scenario == Scenario.FULL_LINKS ? PADDED_FLEET : switches;
+    return switch (scenario) {
+      case FULL_LINKS -> PADDED_FLEET;
+      case UNHEALTHY_FLEET -> UnhealthyFleet.SWITCHES;
+      default -> switches;
+    };
   }
 
   /** Whether it has no traffic, and is a {@link PaddingSwitch}. */
@@ -81,7 +86,7 @@ public final class Traffic {
       case STANDARD, SITES, FAR_SITES, MANY_SITES, WINDOWS, CHANGES, TOTALS_AND_RANKS ->
           (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
       case FULL_UPLINKS, TENFOLD_STORM, FULL_LINKS -> device < 2;
-      case FLOODS, FLOODED_FLEET -> false;
+      case FLOODS, FLOODED_FLEET, UNHEALTHY_FLEET -> false;
     };
   }
 

@@ -72,10 +72,23 @@ public enum FaultKind {
   /** These two are only in the scenario with sites. A site is cut off, with its switches. */
   CUT_SITE(false),
   /** One site's messages to another are lost, while the third still reaches both. */
-  CUT_SITES_ONE_WAY(false);
+  CUT_SITES_ONE_WAY(false),
+
+  /** These five are only for the unhealthy fleet. No disk has room for an answer or a report. */
+  FULL_DISKS(false),
+  /** A majority of the voters' clocks step back by 35 to 120 s, and are later put right. */
+  SLOW_VOTER_CLOCKS(false),
+  FAST_VOTER_CLOCKS(false),
+  /** All voters' machines stop, and so do their monotonic clocks. */
+  SUSPEND_VOTERS(false),
+  /** One switch can send only 256 kbit/s. */
+  NARROW_UPLINK(true);
 
   /** The kinds that a scenario draws from, unless others are asked for. */
   public static List<FaultKind> of(Scenario scenario) {
+    if (scenario == Scenario.UNHEALTHY_FLEET) {
+      return BacklogFaults.KINDS;
+    }
     // Adding a kind to the standard scenario would make each of its seeds a different run.
     FaultKind last = scenario.hasStandardLoad() ? KILL_ALL_AND_START_COLD : STARVE_SWITCH;
     List<FaultKind> kinds = new ArrayList<>(EnumSet.range(KILL_COORDINATOR, last));

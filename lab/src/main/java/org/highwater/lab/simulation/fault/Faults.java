@@ -19,7 +19,7 @@ public final class Faults {
   private final List<Long> turnsMs = new ArrayList<>();
   private long endMs;
 
-  /** For a run without faults. */
+  /** For a run without faults, or with only those that are added. */
   public Faults() {}
 
   /** Half of the runs have faults one at a time; in the others they pile up. */
@@ -43,6 +43,28 @@ public final class Faults {
       endMs = Math.max(endMs, startMs + lastingMs);
       atMs = overlapping ? atMs + random.nextInt(5_000) : endMs + 3 * Epochs.LENGTH_MS;
     }
+  }
+
+  /**
+   * Adds one fault of the caller's choice.
+   *
+   * @param target the switch that it strikes, or whose site or coordinator it does
+   */
+  public void add(
+      SimulatedCluster cluster,
+      FaultKind kind,
+      int target,
+      long startMs,
+      long lastingMs,
+      SplittableRandom random) {
+    cluster.timeline.at(
+        startMs,
+        () -> {
+          caused.add(new Injection(cluster, random, kind, lastingMs).aimedAt(target).cause());
+          cluster.timeline.tell(caused.getLast()::toString);
+        });
+    turnsMs.addAll(List.of(startMs, startMs + lastingMs));
+    endMs = Math.max(endMs, startMs + lastingMs);
   }
 
   /**

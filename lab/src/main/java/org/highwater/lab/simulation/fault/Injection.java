@@ -31,10 +31,10 @@ final class Injection {
   private final List<Host> everyone = new ArrayList<>();
 
   /** The leader more often than any other. */
-  private final Host coordinator;
+  private Host coordinator;
 
-  private final Host neighbour;
-  private final Host device;
+  private Host neighbour;
+  private Host device;
 
   Injection(SimulatedCluster cluster, SplittableRandom random, FaultKind kind, long lastingMs) {
     this.cluster = cluster;
@@ -48,6 +48,18 @@ final class Injection {
     coordinator = leader != null && random.nextInt(3) == 0 ? leader : any(coordinators);
     neighbour = coordinators.get((coordinators.indexOf(coordinator) + 1) % coordinators.size());
     device = any(cluster.switches);
+  }
+
+  /** Aims it at the switch of this id, or else at a coordinator of that switch's site. */
+  Injection aimedAt(int id) {
+    device = cluster.switches.get(id);
+    coordinator =
+        coordinators.stream()
+            .filter(each -> cluster.siteOf(each).contains(device))
+            .findFirst()
+            .orElseThrow();
+    neighbour = coordinators.get((coordinators.indexOf(coordinator) + 1) % coordinators.size());
+    return this;
   }
 
   Fault cause() {
@@ -144,6 +156,23 @@ final class Injection {
           cluster.timeline.after(lastingMs, () -> each.diskRoom = DiskRoom.AMPLE);
         }
         yield impairing(List.of());
+      }
+      case FULL_DISKS -> {
+        cluster.coordinators.forEach(each -> each.fillDisk(lastingMs));
+        yield impairing(coordinators);
+      }
+      case SLOW_VOTER_CLOCKS -> stepMostVoters(-random.nextInt(35_000, 120_000));
+      case FAST_VOTER_CLOCKS -> stepMostVoters(random.nextInt(35_000, 120_000));
+      case SUSPEND_VOTERS -> {
+        cluster.voters.forEach(host -> host.suspend(lastingMs));
+        yield impairing(cluster.voters);
+      }
+      case NARROW_UPLINK -> {
+        Link link = device.outbound;
+        change(
+            by -> link.setBytesPerSecond(link.bytesPerSecond() - by),
+            (int) link.bytesPerSecond() - 256_000 / Byte.SIZE);
+        yield impairing(List.of(device));
       }
       case NARROW_LINK -> narrowLink(coordinator);
       case LOST_ACKNOWLEDGEMENTS -> {
@@ -273,6 +302,12 @@ final class Injection {
     return host == device && errorMs > 0
         ? new Fault(kind, fault.startMs(), fault.endMs() + errorMs, 0, fault.impaired())
         : fault;
+  }
+
+  private Fault stepMostVoters(int errorMs) {
+    List<Host> most = some(cluster.voters, cluster.voters.size() / 2 + 1);
+    most.forEach(host -> change(host::stepClock, errorMs));
+    return impairing(most);
   }
 
   private void cut(List<Host> from, List<Host> to, long forMs) {

@@ -95,6 +95,13 @@ public final class Host implements Clock, Executor {
     }
   }
 
+  /** A pause of the whole machine, in which its monotonic clock stands still too. */
+  public void suspend(long forMs) {
+    int suspendedIn = life;
+    timeline.after(forMs, () -> monotonicOriginMs += suspendedIn == life ? forMs : 0);
+    pause(forMs);
+  }
+
   /** A process that wakes may look at its timers first, or at its sockets. */
   private void resume() {
     List<Runnable> tasks = new ArrayList<>(heldTasks);

@@ -46,6 +46,10 @@ public final class Network {
     this.tap = tap;
   }
 
+  public Timeline timeline() {
+    return timeline;
+  }
+
   public int latencyMs() {
     return latencyMs;
   }
