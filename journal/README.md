@@ -171,6 +171,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [One checker of promises](one-checker.md)
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside](fault-tests.md)
+- [Testing with an unhealthy fleet](unhealthy-fleet.md)
 - [Modules, tiers of tests and static checks](code-layout.md)
 - [Java 25, and CI in lanes](test-lanes.md)
 - [The field's words, and a recipe that was tried](plain-names.md)

@@ -656,3 +656,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [SC-1](SC-1-twenty-thousand-switches-are-late-at-a-sites-loss.md). 20,000 switches are late at a site's loss
 - [SC-2](SC-2-a-hundred-thousand-switches-miss-the-deadline.md). 100,000 switches miss the deadline
 - [K-2021](K-2021-large-epochs-do-not-wait-for-copies.md). With an aggregator away, a second failure could lose a report that a revision needed
+- [K-3051](K-3051-the-campaign-checked-no-window.md). The campaign's run of windows checked nothing

@@ -10,6 +10,7 @@ import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.backlog.BacklogWatch;
 import org.highwater.lab.bench.drive.Churn;
 import org.highwater.lab.bench.drive.CoordinatorLoss;
 import org.highwater.lab.bench.drive.Operators;
@@ -20,12 +21,14 @@ import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Audit;
+import org.highwater.lab.bench.score.Backlogs;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
+import org.highwater.lab.history.Entry;
 import org.highwater.lab.history.SealTimes;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.StandardMix;
@@ -52,6 +55,7 @@ public final class Bench {
   private long firstEpoch;
   private long lastEpoch;
   private Outage outage = Outage.NONE;
+  private @Nullable List<Entry.Backlog> backlogReadings;
 
   @SuppressWarnings("NullAway.Init")
   private List<Submission> submissions;
@@ -72,6 +76,7 @@ public final class Bench {
    * @param windows how many queries of the {@link WindowMix} stand beside the mix
    * @param epochs how many are measured, at the least
    * @param dead switches that are not expected to contribute
+   * @param lagging switches that are expected only in revisions
    * @param oracleTime no further sample of answers is begun after this long
    * @param cleanUp whether to cancel the run's queries at its end
    */
@@ -83,12 +88,22 @@ public final class Bench {
       int epochs,
       boolean churn,
       DeviceSet dead,
+      DeviceSet lagging,
       Duration oracleTime,
       boolean cleanUp,
       @Nullable CoordinatorLoss fault,
       Consumer<String> progress) {
     public String title() {
-      return fault == null ? scenario : scenario + " with " + fault;
+      return scenario
+          + (fault == null ? "" : " with " + fault)
+          + (lagging.isEmpty() ? "" : ", unhealthy");
+    }
+
+    /** Null unless the run goes on until its epochs are finished. */
+    public @Nullable BacklogWatch watchBacklogs(Cluster cluster) {
+      return lagging.isEmpty() && fault != CoordinatorLoss.CUT_THEN_KILL_ALL
+          ? null
+          : new BacklogWatch(cluster.apis(), cluster.token());
     }
   }
 
@@ -120,7 +135,8 @@ public final class Bench {
     scenario.lastEpochNeeded(workload);
     coordinators = cluster.coordinators().size();
     try (Operators operators = new Operators(cluster.apis(), cluster.token());
-        ResourceMonitor gauges = new ResourceMonitor(cluster, workload.switches())) {
+        ResourceMonitor gauges = new ResourceMonitor(cluster, workload.switches());
+        BacklogWatch backlogs = settings.watchBacklogs(cluster)) {
       WallClock.until(
           Epochs.startMs(WallClock.epoch() + EPOCHS_TO_SETTLE) + Epochs.DEADLINE_MS / 2);
       scenario.beforeMix(operators, workload);
@@ -135,7 +151,14 @@ public final class Bench {
           long fromEpoch =
               workload.events().stream().mapToLong(Event::epoch).reduce(firstEpoch, Math::max);
           outage =
-              settings.fault().strike(cluster, operators.client(), fromEpoch, settings.progress());
+              settings
+                  .fault()
+                  .strike(
+                      cluster,
+                      operators.client(),
+                      fromEpoch,
+                      settings.epochs(),
+                      settings.progress());
           lastEpoch = Math.max(lastEpoch, outage.watchedThroughEpoch());
         }
         watch();
@@ -150,6 +173,9 @@ public final class Bench {
       if (scenario.isLive()) {
         WallClock.until(Epochs.closeMs(lastEpoch) + Epochs.LATE_REPORT_MS);
       }
+      if (backlogs != null) {
+        backlogReadings = backlogs.awaitFinished(lastEpoch, settings.progress());
+      }
       collect(operators);
       if (settings.cleanUp()) {
         operators.cancelAll();
@@ -163,7 +189,9 @@ public final class Bench {
         new Outcome(
             workload,
             LongUnaryOperator.identity(),
-            DeviceSet.parse("0-" + (workload.switches() - 1)).minus(settings.dead()),
+            DeviceSet.parse("0-" + (workload.switches() - 1))
+                .minus(settings.dead())
+                .minus(settings.lagging()),
             outage,
             SealTimes.ALL_TIMELY,
             firstEpoch,
@@ -185,7 +213,8 @@ public final class Bench {
         coordinators,
         Check.promises(outcome, figures),
         scenario.criteria(outcome, figures),
-        figures);
+        figures,
+        backlogReadings == null ? null : Backlogs.of(outcome, settings.lagging(), backlogReadings));
   }
 
   /** Submits the mix, and decides when measuring begins. */

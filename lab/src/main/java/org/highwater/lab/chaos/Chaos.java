@@ -9,7 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.backlog.BacklogWatch;
+import org.highwater.lab.backlog.UnhealthySetup;
 import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
@@ -28,6 +31,7 @@ import org.highwater.lab.traffic.Workload;
  * @param live whether traffic reaches the switches through pipes and sockets, some of them flawed
  * @param attack whether an attacker floods the API and misuses a switch's key all the while
  * @param windows whether windows, limits and thresholds by label stand beside the mix
+ * @param unhealthy whether the fleet has the {@link UnhealthySetup}
  */
 public record Chaos(
     Path directory,
@@ -42,7 +46,8 @@ public record Chaos(
     boolean live,
     boolean attack,
     boolean windows,
-    Sites sites) {
+    Sites sites,
+    boolean unhealthy) {
 
   /** A storm a minute. With the next constant, a third of the epochs are storms. */
   private static final int STORM_EVERY_EPOCHS = 12;
@@ -67,6 +72,10 @@ public record Chaos(
     if (attack && isolate) {
       throw new IllegalArgumentException(
           "--isolate puts the switches' port out of an attacker's reach");
+    }
+    if (unhealthy && (live || attack || kinds.contains(FaultKind.FORCED_START))) {
+      throw new IllegalArgumentException(
+          "--unhealthy goes with neither --live, --attack nor forced-start");
     }
     for (FaultKind kind : kinds) {
       if (!kind.isPossible(isolate, sites)) {
@@ -102,7 +111,8 @@ public record Chaos(
         live,
         attack,
         false,
-        Sites.ONE);
+        Sites.ONE,
+        false);
   }
 
   /** Leaves nothing running. The logs stay in the directory, beside the record. */
@@ -116,6 +126,9 @@ public record Chaos(
             .isolate(isolate)
             .sites(sites)
             .progress(progress);
+    if (unhealthy) {
+      new UnhealthySetup(traffic.switches()).applyTo(spec, DeviceSet.EMPTY, queries);
+    }
     if (traffic.nominalRecords() < LIGHT_RECORDS) {
       spec.lightLoad();
     }
@@ -133,7 +146,14 @@ public record Chaos(
       sleepUntilClose(live ? EPOCHS_TO_EXPORTS_STATS : 2);
       clients.start();
       sleepUntilClose(3);
-      inject(cluster, disks, clients, files, progress);
+      try (BacklogWatch backlogs =
+          unhealthy ? new BacklogWatch(cluster.apis(), cluster.token()) : null) {
+        inject(cluster, disks, clients, files, progress);
+        if (backlogs != null) {
+          clients.addBacklogs(
+              backlogs.awaitFinished(Epochs.at(System.currentTimeMillis()), progress));
+        }
+      }
       sleepUntilClose(2);
       clients.finish(seed);
       Runtime.getRuntime().removeShutdownHook(cleaner);

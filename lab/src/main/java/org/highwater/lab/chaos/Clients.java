@@ -20,8 +20,10 @@ import java.util.stream.IntStream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.attack.Attacker;
+import org.highwater.lab.backlog.UnhealthySetup;
 import org.highwater.lab.history.AnswerName;
 import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Backlog;
 import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.Fault;
@@ -69,6 +71,7 @@ public final class Clients implements AutoCloseable {
   private final List<AnswerName> seen = Collections.synchronizedList(new ArrayList<>());
   private final List<InterfaceCapture> captures = new CopyOnWriteArrayList<>();
   private volatile boolean finishing;
+  private boolean isUnhealthy;
 
   /** Null if there is none. */
   private @Nullable Attacker attacker;
@@ -150,6 +153,12 @@ public final class Clients implements AutoCloseable {
     attacker = new Attacker(lab, target.token(), workload.switches(), recording::add);
   }
 
+  /** Says that the fleet is unhealthy, and records how its backlogs went. */
+  void addBacklogs(List<Backlog> readings) {
+    isUnhealthy = true;
+    readings.forEach(recording::add);
+  }
+
   /** Cancels every query, and reads the whole history once more from every coordinator. */
   public void finish(long seed) throws IOException, InterruptedException {
     finishing = true;
@@ -197,7 +206,8 @@ public final class Clients implements AutoCloseable {
             startMs,
             endMs,
             live,
-            attacker != null));
+            attacker != null,
+            isUnhealthy));
   }
 
   /**
@@ -206,6 +216,10 @@ public final class Clients implements AutoCloseable {
    */
   private void awaitLateReports(long limitMs) throws IOException, InterruptedException {
     DeviceSet healthy = DeviceSet.parse("0-" + (workload.switches() - 1));
+    if (isUnhealthy) {
+      UnhealthySetup setup = new UnhealthySetup(workload.switches());
+      healthy = healthy.minus(setup.dead()).minus(setup.lagging());
+    }
     for (Fault fault : files.readFaults()) {
       if (fault.endMs() > System.currentTimeMillis() - RECENT_FAULT_MS) {
         healthy = healthy.minus(fault.switchIds());

@@ -3,6 +3,10 @@ package org.highwater.lab.check;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.backlog.BacklogWatch;
+import org.highwater.lab.history.Fault;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.RecordFiles;
 
@@ -28,6 +32,9 @@ public final class Checker {
         new FivePromises(
             history, new RecordedTerms(history, conditions, envelopes, oracleEpochs), findings);
     promises.checkAll();
+    if (history.run.unhealthy()) {
+      checkBacklogs(history, conditions, promises);
+    }
     new QueryChecks(history, conditions, findings).run();
     new ChangeChecks(history, conditions, findings).run();
     new AnswerChecks(history, findings).run();
@@ -45,5 +52,28 @@ public final class Checker {
         findings.broken(),
         outcomes.stream().mapToLong(EpochChecks.Outcome::answers).sum(),
         report.text(5));
+  }
+
+  /** The checks of the deadline and of contributors already hold the present to its promises. */
+  private static void checkBacklogs(History history, Conditions conditions, FivePromises promises) {
+    long firstRevisable = BacklogWatch.firstRevisableEpoch(history.backlogs);
+    long lastFaultMs =
+        history.faults.stream().mapToLong(Fault::endMs).reduce(history.run.startMs(), Math::max);
+    promises
+        .findings()
+        .check(
+            Promise.BACKLOG_ENDS,
+            firstRevisable > Epochs.at(lastFaultMs),
+            "first_revisable_epoch stayed at %d, and the last fault ended in %d",
+            firstRevisable,
+            Epochs.at(lastFaultMs));
+    BacklogWatch.Memory memory = BacklogWatch.Memory.atEndOf(history.backlogs);
+    promises.findings().check(Promise.MEMORY_FLAT, memory.isFlat(), "%s", memory);
+    promises.checkNotLost(
+        answer ->
+            answer.name.epoch() < firstRevisable
+                ? conditions.switchesOwedOnceFinished(
+                    answer.name.epoch(), history.versionOf(answer).fromEpoch())
+                : DeviceSet.EMPTY);
   }
 }

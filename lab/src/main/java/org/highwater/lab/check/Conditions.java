@@ -8,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.backlog.UnhealthySetup;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Fault;
@@ -57,7 +58,13 @@ final class Conditions {
 
   Conditions(History history) {
     this.history = history;
-    this.prompt = enrolled(id -> !history.run.live() || LiveFeed.isPromptAndWhole(id));
+    DeviceSet absent = DeviceSet.EMPTY;
+    if (history.run.unhealthy()) {
+      UnhealthySetup setup = new UnhealthySetup(history.run.honest().size());
+      absent = setup.dead().plus(setup.lagging());
+    }
+    this.prompt =
+        enrolled(id -> !history.run.live() || LiveFeed.isPromptAndWhole(id)).minus(absent);
     this.exported =
         enrolled(
             id -> history.run.live() && LiveFeed.isExportedAndWhole(id, history.run.attacked()));
@@ -70,6 +77,13 @@ final class Conditions {
         outages.add(new Outage(fault, coordinator, readyAfter(coordinator, fault.endMs())));
       }
     }
+  }
+
+  /** The switch of an unhealthy fleet that is a minute late, with or without a fault. */
+  DeviceSet lagging() {
+    return history.run.unhealthy()
+        ? new UnhealthySetup(history.run.honest().size()).lagging()
+        : DeviceSet.EMPTY;
   }
 
   List<Outage> outages() {
@@ -138,6 +152,30 @@ final class Conditions {
       }
     }
     return revisionDueMs(epoch, freeMs + SENT_WITHIN_MS) > history.endMs ? DeviceSet.EMPTY : owed;
+  }
+
+  /**
+   * The same for an epoch that an unhealthy fleet has finished, in which the lagging switch is owed
+   * too, and no length of absence is an excuse. A switch that is killed loses what it had yet to
+   * deliver, which is taken to be the last 30 s, or the last 90 s if it lags.
+   */
+  DeviceSet switchesOwedOnceFinished(long epoch, long versionEpoch) {
+    DeviceSet lagging = lagging();
+    DeviceSet owed = prompt.plus(lagging);
+    for (Fault fault : history.faults) {
+      boolean excuses =
+          fault.forgetful() != Fault.Forgetful.NO
+              || fault.startMs() <= Epochs.startMs(versionEpoch);
+      if (excuses && switchesWellMs(fault) >= Epochs.startMs(epoch)) {
+        long sinceCloseMs = fault.startMs() - Epochs.closeMs(epoch);
+        if (sinceCloseMs <= Epochs.LATE_REPORT_MS) {
+          owed = owed.minus(fault.switchIds());
+        } else if (sinceCloseMs <= Epochs.LATE_EXPORT_MS) {
+          owed = owed.minus(fault.switchIds().intersect(lagging));
+        }
+      }
+    }
+    return owed;
   }
 
   /** After an outage of the majority, a report has all its time again from the return. */

@@ -100,7 +100,7 @@ final class EpochChecks {
         || arrivedMs > Epochs.closeMs(epoch) + Epochs.LATE_REPORT_MS) {
       return;
     }
-    DeviceSet held = fault.switchIds();
+    DeviceSet held = fault.switchIds().minus(conditions.lagging());
     for (Fault other : history.faults) {
       if (other != fault
           && other.startMs() <= arrivedMs

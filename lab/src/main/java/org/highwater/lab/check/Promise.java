@@ -85,8 +85,6 @@ public enum Promise {
   /** Whether only the simulation sees enough to check it. */
   boolean isOnlySimulated() {
     return this == PRESENT
-        || this == BACKLOG_ENDS
-        || this == MEMORY_FLAT
         || this == HOMES
         || this == UNDAMAGED
         || this == NOTICE_TRUE

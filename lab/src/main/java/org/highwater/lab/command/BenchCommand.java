@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.backlog.UnhealthySetup;
 import org.highwater.lab.bench.Bench;
 import org.highwater.lab.bench.drive.CoordinatorLoss;
 import org.highwater.lab.bench.drive.WallClock;
@@ -110,7 +111,8 @@ final class BenchCommand implements Callable<Integer> {
       names = "--fault",
       paramLabel = "FAULT",
       description =
-          "kill-leader, kill-one (a follower), kill-two (both) or lose-site (the leader's), just before a close.")
+          "kill-leader, kill-one (a follower), kill-two (both) or lose-site (the leader's), just before a close;"
+              + " or cut-then-kill-all: a site for 27 s, and later all coordinators.")
   @Nullable CoordinatorLoss fault;
 
   @Option(names = "--queries", paramLabel = "N", description = "Default: 500, or 2,000 on growth.")
@@ -164,6 +166,15 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--dead-share", paramLabel = "SHARE", description = "Choose them at random.")
   double deadShare;
 
+  // On, a run shows whether backlogs end where open epochs outnumber what memory holds. It is off
+  // because a run then lasts two minutes longer. Turn it on after a change to aggregation or
+  // agent.uplink. See journal/unhealthy-fleet.md.
+  @Option(
+      names = "--unhealthy",
+      description =
+          "Have one dead switch, one that lags by a minute, and memory for about 20 epochs.")
+  boolean unhealthy;
+
   @Option(names = "--dir", paramLabel = "DIR", description = "Default: a new temporary one.")
   @Nullable Path directory;
 
@@ -212,10 +223,10 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = Scenario.named(scenarioName);
-    if (clusterFile != null && (fault != null || sites().areSeveral())) {
+    if (clusterFile != null && (fault != null || unhealthy || sites().areSeveral())) {
       throw new CommandException(
           ExitCode.USAGE,
-          "--fault and --sites start a cluster of their own, so leave out --cluster");
+          "--fault, --unhealthy and --sites start a cluster of their own, so leave out --cluster");
     }
     if ((clusterFile != null && recorded) != (firstEpoch != null)) {
       throw new CommandException(
@@ -231,10 +242,11 @@ final class BenchCommand implements Callable<Integer> {
       throw new CommandException(
           ExitCode.USAGE, fault + " needs at least " + fault.votersNeeded() + " coordinators");
     }
-    if (fault == CoordinatorLoss.LOSE_SITE
+    if (fault != null
+        && fault.cutsASite()
         && 2 * Math.ceilDiv(coordinators, sites().count()) >= coordinators) {
       throw new CommandException(
-          ExitCode.USAGE, "lose-site needs so many --sites that none has half of the voters");
+          ExitCode.USAGE, fault + " needs so many --sites that none has half of the voters");
     }
     Scorecard report =
         recorded
@@ -346,6 +358,9 @@ final class BenchCommand implements Callable<Integer> {
         .coordinatorJvmOptions(coordinatorJvm)
         .switchJvmOptions(switchJvm)
         .progress(System.err::println);
+    if (unhealthy) {
+      new UnhealthySetup(workload.switches()).applyTo(spec, dead(workload), queries(workload));
+    }
     System.err.println("starting " + workload + " in " + labDirectory());
     TemporaryCluster.use(spec, labDirectory(), job);
   }
@@ -361,16 +376,22 @@ final class BenchCommand implements Callable<Integer> {
         workload.profile().hasFullLinks() ? FULL_LINK_HEADROOM : scenario.defaults().headroom());
   }
 
+  private int queries(Workload workload) {
+    return or(queries, StandardMix.QUERIES * (workload.profile() == Profile.GROWTH ? 4 : 1));
+  }
+
   private Bench.Settings settings(Scenario scenario, Workload workload) {
-    int usual = StandardMix.QUERIES * (workload.profile() == Profile.GROWTH ? 4 : 1);
+    UnhealthySetup setup = unhealthy ? new UnhealthySetup(workload.switches()) : null;
+    DeviceSet dead = setup == null ? dead(workload) : dead(workload).plus(setup.dead());
     return new Bench.Settings(
         scenarioName,
-        or(queries, usual),
+        queries(workload),
         windows,
         warmUpEpochs,
         or(epochs, scenario.defaults().epochs()),
         !noChurn,
-        dead(workload),
+        dead,
+        setup == null ? DeviceSet.EMPTY : setup.lagging().minus(dead),
         recorded && clusterFile == null && oracleSeconds == null
             ? RecordedBench.UNTIL_ALL_ARE_COUNTED
             : Duration.ofSeconds(or(oracleSeconds, 30)),

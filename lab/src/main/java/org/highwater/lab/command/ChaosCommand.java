@@ -94,6 +94,15 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Add queries with windows, limits and thresholds by label.")
   boolean windows;
 
+  // On, a run shows whether backlogs end where open epochs outnumber what memory holds. It is off
+  // because a run then lasts two minutes longer. Turn it on after a change to aggregation or
+  // agent.uplink. See journal/unhealthy-fleet.md.
+  @Option(
+      names = "--unhealthy",
+      description =
+          "Have one dead switch, one that lags by a minute, and memory for about 20 epochs.")
+  boolean unhealthy;
+
   @Option(names = "--workload", paramLabel = "SPEC", description = "Default: " + TRAFFIC + ".")
   String workload;
 
@@ -124,6 +133,10 @@ final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (cluster != null && unhealthy) {
+      throw new CommandException(
+          ExitCode.USAGE, "--unhealthy starts a cluster of its own, so leave out --cluster");
+    }
     if (cluster != null) {
       record();
       return 0;
@@ -152,7 +165,8 @@ final class ChaosCommand implements Callable<Integer> {
             live,
             attack,
             windows,
-            sites);
+            sites,
+            unhealthy);
     return CheckCommand.check(chaos.run(System.err::println), oracle);
   }
 

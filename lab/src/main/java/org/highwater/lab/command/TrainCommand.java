@@ -50,6 +50,7 @@ final class TrainCommand implements Callable<Integer> {
             EPOCHS,
             true,
             DeviceSet.EMPTY,
+            DeviceSet.EMPTY,
             Duration.ZERO,
             false,
             null,

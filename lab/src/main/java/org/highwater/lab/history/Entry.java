@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.ForcedStart.class),
   @JsonSubTypes.Type(Entry.Attack.class),
   @JsonSubTypes.Type(Entry.Uplink.class),
+  @JsonSubTypes.Type(Entry.Backlog.class),
   @JsonSubTypes.Type(Entry.Load.class)
 })
 public sealed interface Entry {
@@ -170,6 +171,13 @@ public sealed interface Entry {
    */
   record Uplink(String process, int switches, long bytes, long untilMs, boolean whole)
       implements Entry {}
+
+  /**
+   * How far the cluster had come with its open epochs.
+   *
+   * @param heldBytes of reports, at the coordinator that held the most; -1 if none said
+   */
+  record Backlog(long atMs, long firstRevisableEpoch, long heldBytes) implements Entry {}
 
   /** The load average of the clients' machine. It excuses nothing, but helps to explain. */
   record Load(long atMs, double average) implements Entry {}

@@ -24,6 +24,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Attack;
+import org.highwater.lab.history.Entry.Backlog;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Crash;
@@ -46,6 +47,7 @@ public final class History extends AnswerHistory {
   public final List<Crash> crashes = new ArrayList<>();
   public final List<Attack> attacks = new ArrayList<>();
   public final List<Uplink> uplinks = new ArrayList<>();
+  public final List<Backlog> backlogs = new ArrayList<>();
   public final List<Load> loads = new ArrayList<>();
   public final List<String> unreadable = new ArrayList<>();
 
@@ -151,6 +153,8 @@ public final class History extends AnswerHistory {
       attacks.add(attack);
     } else if (entry instanceof Uplink uplink) {
       uplinks.add(uplink);
+    } else if (entry instanceof Backlog reading) {
+      backlogs.add(reading);
     } else if (entry instanceof Load load) {
       loads.add(load);
     }

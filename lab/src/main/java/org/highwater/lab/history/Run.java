@@ -12,6 +12,7 @@ import org.highwater.lab.traffic.Workload;
  * @param endMs when the clients stopped waiting for answers and revisions
  * @param live whether it reached the switches through flawed live feeds
  * @param attacked whether an attacker played one more switch, which has no traffic
+ * @param unhealthy whether one switch was dead and one lagged, beside small pools
  */
 public record Run(
     String workload,
@@ -20,7 +21,8 @@ public record Run(
     long startMs,
     long endMs,
     boolean live,
-    boolean attacked) {
+    boolean attacked,
+    boolean unhealthy) {
   /** The id of the switch that the attacker played, if there was one. */
   public int attacker() {
     return Workload.parse(workload).switches();

@@ -46,6 +46,7 @@ final class JvmCommands {
 
   private final ProcessTable table;
   private final Path lib;
+  private int largestHeapMb = LARGEST_COORDINATOR_HEAP_MB;
 
   JvmCommands(ProcessTable table) throws IOException {
     String property = System.getProperty("highwater.lib");
@@ -56,13 +57,17 @@ final class JvmCommands {
     this.lib = Path.of(property).toRealPath();
   }
 
+  void limitCoordinatorHeaps(int megabytes) {
+    largestHeapMb = Math.min(largestHeapMb, megabytes);
+  }
+
   /**
    * @param neighbours how many coordinators share this machine, this one included
    */
   List<String> coordinator(
       String name, Path configuration, int neighbours, int switches, List<String> extraOptions)
       throws IOException {
-    long mostMb = Math.min(LARGEST_COORDINATOR_HEAP_MB, memoryMb() / 2 / neighbours);
+    long mostMb = Math.min(largestHeapMb, memoryMb() / 2 / neighbours);
     List<String> command = java(name, "coordinator");
     // A heap that has to grow under load collects too often until it has.
     command.add("-Xms" + Math.min(mostMb, 256 + (neighbours == 1 ? 4 : 1) * switches) + "m");

@@ -23,6 +23,8 @@ public final class LabSpec {
   private boolean isolate;
   boolean lightLoad;
   DeviceSet dead = DeviceSet.EMPTY;
+  DeviceSet lagging = DeviceSet.EMPTY;
+  int largestHeapMb = Integer.MAX_VALUE;
   double headroom = 2;
   int retentionSeconds = 3600;
   List<String> coordinatorJvmOptions = List.of();
@@ -69,6 +71,18 @@ public final class LabSpec {
   /** These switches are enrolled and never started. */
   public LabSpec dead(DeviceSet switches) {
     dead = switches;
+    return this;
+  }
+
+  /** These switches of generated or recorded traffic seal each epoch a minute after its close. */
+  public LabSpec lagging(DeviceSet switches) {
+    lagging = switches;
+    return this;
+  }
+
+  /** No coordinator gets a larger heap, whatever the machine could spare. */
+  public LabSpec largestHeapMb(int megabytes) {
+    largestHeapMb = megabytes;
     return this;
   }
 

@@ -125,6 +125,7 @@ final class Launch {
 
   private List<LabProcess> planCoordinators(ClusterLayout blueprint, int switches)
       throws IOException {
+    commands.limitCoordinatorHeaps(spec.largestHeapMb);
     List<LabProcess> planned = new ArrayList<>();
     for (Member member : blueprint.members()) {
       String name = member.name();
@@ -163,6 +164,9 @@ final class Launch {
               directory.tls(),
               spec.traffic,
               withCompiler(spec.switchJvmOptions));
+      if (!spec.lagging.isEmpty()) {
+        command.addAll(List.of("--lagging", spec.lagging.toString()));
+      }
       String address = address(coordinators + planned.size(), planned.size());
       planned.add(
           inSite(

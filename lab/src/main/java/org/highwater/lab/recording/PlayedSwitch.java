@@ -43,6 +43,10 @@ final class PlayedSwitch implements Uplink.Owner {
   private final PlanCompiler plans;
   private final FleetRecording recording;
   private final SealDelays seals;
+
+  /** It plays so much later, and says so as a collector that waits for exports does. */
+  private final int lagMs;
+
   private final Supplier<Playlist> playlist;
   private final long incarnation;
   private final int jitterMs;
@@ -65,12 +69,14 @@ final class PlayedSwitch implements Uplink.Owner {
       PlanCompiler plans,
       FleetRecording recording,
       SealDelays seals,
+      int lagMs,
       Supplier<Playlist> playlist) {
     this.id = id;
     this.sockets = sockets;
     this.plans = plans;
     this.recording = recording;
     this.seals = seals;
+    this.lagMs = lagMs;
     this.playlist = playlist;
     SplittableRandom random = new SplittableRandom();
     incarnation = random.nextLong();
@@ -81,7 +87,7 @@ final class PlayedSwitch implements Uplink.Owner {
 
   /** Sends what is due, and returns the milliseconds until it should be called again. */
   long poll() {
-    long nowMs = Clock.SYSTEM.unixMs();
+    long nowMs = Clock.SYSTEM.unixMs() - lagMs;
     beginEpochsUpTo(Epochs.at(nowMs));
     long nextMs = Epochs.closeMs(Epochs.at(nowMs));
     for (Playing each : playing) {
@@ -149,6 +155,7 @@ final class PlayedSwitch implements Uplink.Owner {
           control.getStats().toBuilder()
               .setEpoch(epoch)
               .setPlanVersion(plan.version())
+              .setLongestWaitMs(Math.max(lagMs, control.getStats().getLongestWaitMs()))
               .setCountersPeakEver(countersPeak)
               .setUpstreamBytesTotal(sockets.totalBytes())
               .setSpooledBytes(uplink.spooledBytes())
@@ -165,6 +172,7 @@ final class PlayedSwitch implements Uplink.Owner {
         .setIncarnation(incarnation)
         .setPlanVersion(plan.version())
         .setPlanBaseVersion(plan.baseVersion())
+        .setBehindMs(lagMs)
         .setUnixMs(Clock.SYSTEM.unixMs());
   }
 

@@ -48,8 +48,13 @@ public final class Player {
     KernelSockets.pollEvery(POLL_MS, threads);
   }
 
-  /** Connects one more switch. */
-  public void add(int id, Credentials credentials) throws IOException, InterruptedException {
+  /**
+   * Connects one more switch.
+   *
+   * @param lagMs how much later than recorded it sends everything
+   */
+  public void add(int id, Credentials credentials, int lagMs)
+      throws IOException, InterruptedException {
     SslContext tls = credentials.clientContext();
     EventLoop thread = threads.next();
     SocketCounter sockets = new SocketCounter();
@@ -67,6 +72,7 @@ public final class Player {
             plans,
             recording,
             seals,
+            lagMs,
             () -> playlist);
     thread.execute(() -> poll(played, thread));
     Thread.sleep(START_GAP_MS);

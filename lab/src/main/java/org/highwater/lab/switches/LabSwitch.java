@@ -31,6 +31,9 @@ import org.highwater.wire.tls.Credentials;
  * does without a parser that would take memory in each of 4,000 processes.
  */
 public final class LabSwitch {
+  /** How long after its close a lagging switch seals an epoch. */
+  private static final int LAG_MS = 60_000;
+
   private interface SourceOpener {
     RecordSource open(int id) throws IOException;
   }
@@ -51,7 +54,7 @@ public final class LabSwitch {
               coordinators(options),
               threads);
       for (int id : ids(options)) {
-        player.add(id, credentials(options, id));
+        player.add(id, credentials(options, id), lagging(options).contains(id) ? LAG_MS : 0);
       }
       player.follow(Path.of(options.get("--playlist")));
     } else {
@@ -61,6 +64,10 @@ public final class LabSwitch {
 
   private static int[] ids(Map<String, String> options) {
     return DeviceSet.parse(requireNonNull(options.get("--switches"))).stream().toArray();
+  }
+
+  private static DeviceSet lagging(Map<String, String> options) {
+    return DeviceSet.parse(options.getOrDefault("--lagging", ""));
   }
 
   private static List<String> coordinators(Map<String, String> options) {
@@ -89,7 +96,10 @@ public final class LabSwitch {
               coordinators,
               Optional.empty(),
               credentials,
-              sources.open(id),
+              lagging(options).contains(id)
+                  ? new LaggingSource(
+                      Workload.parse(requireNonNull(options.get("--workload"))), id, LAG_MS)
+                  : sources.open(id),
               List.of(),
               revoked));
     }

@@ -722,7 +722,8 @@ class CheckerTest {
     for (Fault fault : faults) {
       files.append(fault);
     }
-    files.write(new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, endMs, live, false));
+    files.write(
+        new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, endMs, live, false, false));
     return Checker.check(files, Integer.MAX_VALUE);
   }
 

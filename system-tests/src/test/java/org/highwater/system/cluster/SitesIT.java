@@ -81,7 +81,8 @@ class SitesIT {
             false,
             false,
             false,
-            sites);
+            sites,
+            false);
 
     Verdict verdict = Checker.check(chaos.run(_ -> {}), Integer.MAX_VALUE);
 

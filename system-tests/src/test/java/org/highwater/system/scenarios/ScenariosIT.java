@@ -190,6 +190,7 @@ class ScenariosIT {
             2,
             name.equals("churn"),
             DeviceSet.EMPTY,
+            DeviceSet.EMPTY,
             Duration.ofSeconds(2),
             false,
             null,

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.backlog.BacklogWatch;
 import org.highwater.lab.bench.Bench;
 import org.highwater.lab.bench.drive.Operators;
 import org.highwater.lab.bench.drive.Outage;
@@ -27,12 +28,14 @@ import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.scenario.RecordableScenario;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Audit;
+import org.highwater.lab.bench.score.Backlogs;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
+import org.highwater.lab.history.Entry;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.FleetDirectory;
 import org.highwater.lab.launch.LabProcess;
@@ -77,6 +80,7 @@ public final class RecordedBench {
   private final SealDelays seals;
   private @Nullable Played played;
   private Outage outage = Outage.NONE;
+  private @Nullable List<Entry.Backlog> backlogReadings;
 
   private record Played(
       Playlist playlist,
@@ -166,7 +170,8 @@ public final class RecordedBench {
       cluster.awaitCoordinators();
     }
     try (Operators operators = new Operators(cluster.apis(), cluster.token());
-        ResourceMonitor gauges = new ResourceMonitor(cluster, load.workload().switches())) {
+        ResourceMonitor gauges = new ResourceMonitor(cluster, load.workload().switches());
+        BacklogWatch backlogs = settings.watchBacklogs(cluster)) {
       long startNanos = System.nanoTime();
       List<Submission> submissions = submit(operators);
       double admitMs = (System.nanoTime() - startNanos) / 1e6;
@@ -186,6 +191,9 @@ public final class RecordedBench {
         lastEpoch = playThrough(cluster, operators, playlist);
       }
       List<ResourceUsage> readings = gauges.stop();
+      if (backlogs != null) {
+        backlogReadings = backlogs.awaitFinished(lastEpoch, settings.progress());
+      }
       List<ExpectedAnswer> dues =
           transcript.awaitDues(operators.audience(), submissions, lastEpoch).stream()
               .filter(due -> due.epoch() >= playlist.firstEpoch())
@@ -217,7 +225,7 @@ public final class RecordedBench {
         new Outcome(
             load.workload(),
             run.playlist()::recordedEpoch,
-            load.enrolled().minus(settings.dead()),
+            load.enrolled().minus(settings.dead()).minus(settings.lagging()),
             outage,
             seals::ms,
             run.playlist().firstEpoch() + settings.warmUpEpochs(),
@@ -239,7 +247,8 @@ public final class RecordedBench {
         load.members().size(),
         Stream.concat(Check.promises(outcome, figures).stream(), extent.stream()).toList(),
         scenario.recordedCriteria(outcome, figures),
-        figures);
+        figures,
+        backlogReadings == null ? null : Backlogs.of(outcome, settings.lagging(), backlogReadings));
   }
 
   /** In order, so that the queries get the numbers that they have in the recording. */
@@ -342,7 +351,10 @@ public final class RecordedBench {
     }
     if (settings.fault() != null) {
       outage =
-          settings.fault().strike(cluster, operators.client(), firstEpoch, settings.progress());
+          settings
+              .fault()
+              .strike(
+                  cluster, operators.client(), firstEpoch, settings.epochs(), settings.progress());
       lastEpoch = Math.max(lastEpoch, outage.watchedThroughEpoch());
     }
     WallClock.until(Epochs.closeMs(lastEpoch) + ResourceMonitor.AFTER_CLOSE_MS + 200);

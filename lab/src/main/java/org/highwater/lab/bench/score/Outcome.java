@@ -36,7 +36,7 @@ public record Outcome(
     List<String> failures) {
 
   public DeviceSet expectedIn(long epoch) {
-    return healthy.minus(outage.unreachableIn(epoch));
+    return outage.isDownIn(epoch) ? DeviceSet.EMPTY : healthy.minus(outage.unreachableIn(epoch));
   }
 
   /** Those that are expected in the epoch, less the slow ones that it need not wait for. */
@@ -50,8 +50,11 @@ public record Outcome(
             id -> workload.records(id, trafficEpoch.applyAsLong(epoch))));
   }
 
+  /** Without the epochs in which all coordinators were down. Those must be there and right too. */
   public List<ExpectedAnswer> measured() {
-    return between(firstEpoch, lastEpoch);
+    return between(firstEpoch, lastEpoch).stream()
+        .filter(due -> !outage.isDownIn(due.epoch()))
+        .toList();
   }
 
   public List<ExpectedAnswer> between(long first, long last) {

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a run.
@@ -14,6 +16,7 @@ import java.util.List;
  * @param machine the one that the benchmark ran on
  * @param promises what every run must show
  * @param criteria what this scenario must show as well
+ * @param backlogs null unless the run waited until its epochs were finished
  */
 public record Scorecard(
     int format,
@@ -23,8 +26,16 @@ public record Scorecard(
     int coordinators,
     List<Check> promises,
     List<Check> criteria,
-    Figures figures) {
+    Figures figures,
+    @Nullable Backlogs backlogs) {
   public static final int FORMAT = 1;
+
+  public Scorecard {
+    if (backlogs != null) {
+      promises = Stream.concat(promises.stream(), backlogs.promises().stream()).toList();
+      criteria = Stream.concat(criteria.stream(), backlogs.criteria().stream()).toList();
+    }
+  }
 
   public boolean keptPromises() {
     return promises.stream().allMatch(Check::passed);

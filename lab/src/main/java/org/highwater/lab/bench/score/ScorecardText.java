@@ -26,6 +26,9 @@ final class ScorecardText {
     table.setting(report);
     table.service(figures);
     table.usage(figures.usage());
+    if (report.backlogs() != null) {
+      table.backlogs(report.backlogs());
+    }
     table.summary(report);
     return table.text.toString().replace("Infinity", "inf").replace("NaN", "-");
   }
@@ -98,6 +101,29 @@ final class ScorecardText {
         usage.upstreamBytesPerEpoch(),
         usage.busiestSwitchUpstreamBytesPerEpoch(),
         usage.upstreamBytesPerSecondPeak());
+  }
+
+  private void backlogs(Backlogs backlogs) {
+    for (Backlogs.Recovery each : backlogs.recoveries()) {
+      row(
+          "backlog",
+          "of %s was in revisions %,.1f s after its end",
+          each.fault(),
+          each.tookMs() / 1e3);
+    }
+    for (Backlogs.Epoch each : backlogs.series()) {
+      if (each.lackedInFirst() + each.lackedInLast() > 0
+          || each.shareOkLast() < each.shareOkFirst()) {
+        row(
+            "epoch " + each.epoch(),
+            "first answers lack %d, %.1f%% ok; last revisions lack %d, %.1f%% ok  %.40s",
+            each.lackedInFirst(),
+            100 * each.shareOkFirst(),
+            each.lackedInLast(),
+            100 * each.shareOkLast(),
+            each.lacking());
+      }
+    }
   }
 
   private void summary(Scorecard report) {

@@ -91,7 +91,8 @@ class FiguresTest {
             List.of());
     Figures figures = Figures.of(outcome);
     Scorecard report =
-        new Scorecard(1, "", false, "", 1, Check.promises(outcome, figures), List.of(), figures);
+        new Scorecard(
+            1, "", false, "", 1, Check.promises(outcome, figures), List.of(), figures, null);
     assertThat(report.json()).contains("\"wait_ms\"");
     assertThat(report.table()).contains("wait_p99_ms=");
     return figures;
