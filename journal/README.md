@@ -159,6 +159,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [Live views: every key of the last minute](live-views.md)
 - [Queued alerts](queued-alerts.md)
 - [Safe rules for routes](safe-route-rules.md)
+- [Evidence for routes wider than a host](evidence-for-wide-routes.md)
 - [A route is announced only while its speaker confirms it](confirmed-routes.md)
 
 ## The lab and the code

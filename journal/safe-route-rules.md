@@ -23,6 +23,8 @@ A threshold that admission chose is [refused too](bugs/A-1201-chosen-threshold-d
 
 ## A flood on one host
 
+This section and the next describe a design that [evidence from the same epochs](evidence-for-wide-routes.md) has replaced.
+
 With rules for hosts and for /20s, a flood on one host [discarded the /20](bugs/A-1001-host-flood-drops-a-prefix.md).
 
 | option | verdict |

@@ -1,11 +1,15 @@
-# A-1307. A restart of `mitigate` between two short floods on one host can drop its prefix
+# A-1307. A restart of `mitigate` between two short floods on one host dropped its prefix
 
-**Open.** It is what remains of [A-1306](A-1306-host-inside-a-listed-prefix.md). It was found by reading, and the coordinator's half was shown with made-up answers.
+It was found by reading, as what remained of [A-1306](A-1306-host-inside-a-listed-prefix.md). A model that had not written the code later showed it on real processes.
 
-A range lists a wide prefix that `mitigate` refuses, and only another rule can list a host in it. Two floods on that host, at most four waits apart, list its /24 twice, as a carpet that moves would. The /24's alert starts with the first flood, and so `mitigate` holds it for approval. But if the host's first alert has ended and `mitigate` has restarted since, or never got that alert, it announces the /24.
+## Cause
 
-A fix could send the prefix as `unsafe_for_routes` if a narrower rule's ended alerts explain it. Those do not record their traffic, which `mitigate` compares.
+A range listed a wide prefix that `mitigate` refused. Two floods on a host listed its /24 twice, as a carpet that moves would. Only `mitigate` remembered the host's first alert, and a restart lost it.
+
+## Fix
+
+A prefix is now judged by [the answers of the same epochs](../evidence-for-wide-routes.md), and not by the timing of alerts. That page has the cost.
 
 ## Test
 
-`AlertDeliveryTest.aPrefixThatAnEndedHostsAlertExplainsSaysSoItself` is marked as expected to fail.
+In `WideRoutesTest`: `restartsBetweenTwoFloodsOnAHostInsideARangesPrefixDropNoPrefix`. `RandomFloodsTest` plays random cases.

@@ -574,7 +574,18 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-1304](A-1304-prefix-does-not-outwait-every-part.md). A prefix did not wait for every rule that could list its host
 - [A-1305](A-1305-more-ways-to-a-wider-route.md). A flood on one host could still drop its prefix, and `query apply` could interrupt a route
 - [A-1306](A-1306-host-inside-a-listed-prefix.md). A host's flood inside a range's listed prefix could get a wider route
-- [A-1307](A-1307-restart-between-two-floods.md). A restart of `mitigate` between two short floods on one host can drop its prefix
+- [A-3413](A-3413-flood-begins-in-an-outage.md). A host's flood that began while the majority was away dropped its /24
+- [A-3403](A-3403-short-flood-in-a-window.md). A short flood on a host outlasted the wait in its prefix's window
+- [A-3404](A-3404-refused-host-protects-nothing.md). A host whose own route was refused had its /24 dropped
+- [A-3405](A-3405-full-rule-for-hosts.md). When the hosts' rule was full, the next victim's /24 was dropped
+- [A-3406](A-3406-prefix-without-a-router.md). A prefix was dropped on an answer that lacked a router
+- [A-3407](A-3407-withheld-host.md). After an outage, a host's alert was withheld and its prefix dropped
+- [A-1307](A-1307-restart-between-two-floods.md). A restart of `mitigate` between two short floods on one host dropped its prefix
+- [K-3006](K-3006-host-within-epsilon.md). A host just under its threshold had its /24 dropped
+- [K-3007](K-3007-four-more-ways-to-a-prefix.md). A flood on one host dropped its prefix in four more ways
+- [K-3007b](K-3007b-host-completes-the-wait.md). A host's flood completed the wait that a spread burst had begun
+- [K-3045](K-3045-late-route-for-a-carpet.md). A carpet's route could come very late
+- [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
 - [A-883](A-883-needless-refusal-of-edits.md). Some edits under another owner's route rule got a needless 409
 - [A-991](A-991-second-flood-never-fires.md). A flood that followed a larger one never fired
 - [A-992](A-992-reroute-to-a-dying-router.md). A router that died just after a reroute raised a bystander

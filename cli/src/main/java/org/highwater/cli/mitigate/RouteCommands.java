@@ -79,7 +79,7 @@ final class RouteCommands {
   abstract static class Decide extends RemoteCommand {
     @Parameters(
         paramLabel = "WHAT",
-        description = "A key as 'mitigate list' shows it, or an incident's id for all its keys.")
+        description = "A key as 'mitigate list' shows it, or an incident's id.")
     String what;
 
     @Option(names = "--rule", paramLabel = "ID", description = "Only this rule's routes.")
@@ -89,6 +89,9 @@ final class RouteCommands {
     abstract String verb();
 
     abstract Set<String> goodStates();
+
+    /** Whether a decision on an incident is also one on this alert of it. */
+    abstract boolean takesIn(JsonNode alert);
 
     /** Throws if the routes are not as was asked, though these decisions have taken effect. */
     void confirm(HighwaterClient client, List<JsonNode> decided, Output output) {}
@@ -154,6 +157,7 @@ final class RouteCommands {
                   .anyMatch(
                       alert ->
                           !alert.hasNonNull("resolved")
+                              && takesIn(alert)
                               && alert.path("rule").equals(one.path("rule"))
                               && alert.path("key").equals(one.path("key"))));
     }
@@ -161,11 +165,18 @@ final class RouteCommands {
 
   @Command(
       name = "approve",
-      description = "Announce routes that await approval, or were withdrawn.")
+      description =
+          "Announce routes that await approval, or were withdrawn. For an incident these are its"
+              + " target's, and not those of the prefixes around it.")
   static final class Approve extends Decide {
     @Override
     String verb() {
       return "approve";
+    }
+
+    @Override
+    boolean takesIn(JsonNode alert) {
+      return !alert.path("indirect").asBoolean();
     }
 
     @Override
@@ -179,6 +190,11 @@ final class RouteCommands {
     @Override
     String verb() {
       return "withdraw";
+    }
+
+    @Override
+    boolean takesIn(JsonNode alert) {
+      return true;
     }
 
     @Override

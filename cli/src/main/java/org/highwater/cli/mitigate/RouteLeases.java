@@ -17,12 +17,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.highwater.core.query.Prefix;
-import org.highwater.core.query.Query;
-import org.highwater.core.route.KeyTraffic;
 import org.highwater.core.route.RouteMatch;
 import org.highwater.core.route.RouteRefusedException;
-import org.highwater.core.time.Epochs;
 import org.highwater.state.message.RouteReport;
 import org.jspecify.annotations.Nullable;
 
@@ -33,60 +29,28 @@ import org.jspecify.annotations.Nullable;
  * minutes and is renewed every minute, and a resolved one has ended. So a route is a lease. It is
  * withdrawn if the coordinators fall silent, and a speaker that has restarted gets it again with
  * the next renewal.
- *
- * <p>A flood on one host also fires the rules for the prefixes around it. So a prefix's routes
- * await approval, for as long as its alert fires, if an alert for a part of it began at most its
- * own window later, and had not ended before. A flood may have to fill that window to be listed.
  */
 final class RouteLeases {
   /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */
   private static final Duration MAX_LEASE = Duration.ofMinutes(5);
 
-  /** After this, no window has any of an ended alert's traffic. */
-  private static final Duration LONGEST_WINDOW =
-      Duration.ofMillis(Query.MAX_WINDOW_EPOCHS * Epochs.LENGTH_MS);
-
   /** A firing alert whose routes the policy allows, whether or not they are announced. */
   private static final class Lease {
     final JsonNode alert;
     final List<Route> routes;
-    final List<Prefix> targets;
+    final boolean isWide;
     final Instant end;
-    boolean isExplained;
     boolean isGranted;
 
-    Lease(JsonNode alert, List<Route> routes, List<Prefix> targets, Instant end) {
+    Lease(JsonNode alert, List<Route> routes, boolean isWide, Instant end) {
       this.alert = alert;
       this.routes = routes;
-      this.targets = targets;
+      this.isWide = isWide;
       this.end = end;
     }
 
     String note(String name) {
       return alert.path("annotations").path(name).asText();
-    }
-
-    Instant start() {
-      return Instant.parse(alert.path("startsAt").asText());
-    }
-
-    /** A steady flood that raised it began no sooner. */
-    Instant windowStart() {
-      long epochSeconds = Duration.ofMillis(Epochs.LENGTH_MS).toSeconds();
-      return start().minusSeconds(alert.at("/annotations/window_seconds").asLong(epochSeconds));
-    }
-
-    boolean isWiderThan(Lease other) {
-      return other.targets.stream()
-          .anyMatch(
-              part -> targets.stream().anyMatch(all -> all.covers(part) && !all.equals(part)));
-    }
-
-    /** Whether the other alert's traffic may be all that raised this one. */
-    boolean isExplainedBy(Lease other) {
-      return isWiderThan(other)
-          && !other.windowStart().isAfter(start())
-          && KeyTraffic.mayOverlap(note("traffic"), other.note("traffic"));
     }
   }
 
@@ -97,9 +61,6 @@ final class RouteLeases {
 
   /** By the alert's labels. Several alerts may ask for one route. */
   private final Map<Map<String, String>, Lease> leases = new HashMap<>();
-
-  /** With their true ends. A host's alert may end while the rule for its prefix still waits. */
-  private final List<Lease> resolved = new ArrayList<>();
 
   /** Includes those whose announcement failed, since it may have taken effect all the same. */
   private final Set<Route> announced = new HashSet<>();
@@ -135,9 +96,6 @@ final class RouteLeases {
       Lease before = leases.remove(labels);
       asked.remove(labels);
       if (!end.isAfter(now)) {
-        if (before != null) {
-          resolved.add(new Lease(before.alert, List.of(), before.targets, end));
-        }
         continue;
       }
       try {
@@ -149,12 +107,8 @@ final class RouteLeases {
         }
         Lease lease =
             new Lease(
-                alert,
-                routes,
-                matches.stream().map(RouteMatch::destination).distinct().toList(),
-                end.isAfter(latest) ? latest : end);
+                alert, routes, RoutePolicy.isWide(matches), end.isAfter(latest) ? latest : end);
         if (before != null && before.note("incident").equals(lease.note("incident"))) {
-          lease.isExplained = before.isExplained;
           lease.isGranted = before.isGranted && before.routes.equals(lease.routes);
         }
         leases.put(labels, lease);
@@ -163,7 +117,6 @@ final class RouteLeases {
         refuse(alert, refusal.getMessage(), outcomes);
       }
     }
-    asked.values().forEach(this::compareWithOthers);
     leases.values().forEach(lease -> lease.isGranted &= stateOf(lease) == ANNOUNCED);
     Map<Route, List<String>> renewed = new LinkedHashMap<>();
     for (Lease lease : asked.values()) {
@@ -195,27 +148,8 @@ final class RouteLeases {
     return outcomes;
   }
 
-  private void compareWithOthers(Lease lease) {
-    for (Lease other : leases.values()) {
-      noteIfExplained(lease, other);
-      noteIfExplained(other, lease);
-    }
-    for (Lease other : resolved) {
-      if (lease.isWiderThan(other) && other.end.isAfter(lease.start())) {
-        noteIfExplained(lease, other);
-      }
-    }
-  }
-
-  private void noteIfExplained(Lease wide, Lease narrow) {
-    if (!wide.isExplained && wide.isExplainedBy(narrow)) {
-      wide.isExplained = true;
-      log.accept(wide.targets + " needs approval, since " + narrow.targets + " may be all of it");
-    }
-  }
-
   private RouteReport.State stateOf(Lease lease) {
-    return policy.stateFor(lease.alert, lease.isExplained);
+    return policy.stateFor(lease.alert, lease.isWide);
   }
 
   private void refuse(JsonNode alert, @Nullable String reason, Map<String, Object> outcomes) {
@@ -246,7 +180,6 @@ final class RouteLeases {
   /** Withdraws the routes that no alert asks for any more. */
   synchronized void expire(Instant now) throws IOException {
     leases.values().removeIf(lease -> !lease.end.isAfter(now));
-    resolved.removeIf(lease -> lease.end.plus(LONGEST_WINDOW).isBefore(now));
     Set<Route> wanted = wanted();
     for (Route route : List.copyOf(announced)) {
       if (!wanted.contains(route)) {

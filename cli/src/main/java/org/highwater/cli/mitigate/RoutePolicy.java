@@ -58,15 +58,21 @@ record RoutePolicy(
     return bytesPerSecond == 0 ? route : route.then("rate-limit", "" + bytesPerSecond);
   }
 
+  /** Whether these drop more than one address. */
+  static boolean isWide(List<RouteMatch> matches) {
+    List<Prefix> targets = matches.stream().map(RouteMatch::destination).distinct().toList();
+    return targets.size() > 1 || targets.getFirst().length() < (targets.getFirst().v6() ? 128 : 32);
+  }
+
   /**
    * What the alert's routes are to be, by what an operator has decided. They also need approval if
-   * the coordinator says that their rule is unsafe.
-   *
-   * @param isExplained whether a narrower alert may account for its traffic
+   * the coordinator says that they are unsafe, or if they are wide and it names no evidence, as a
+   * coordinator of an earlier release never does.
    */
-  RouteReport.State stateFor(JsonNode alert, boolean isExplained) {
+  RouteReport.State stateFor(JsonNode alert, boolean isWide) {
+    JsonNode notes = alert.path("annotations");
     boolean waits =
-        awaitsApproval || isExplained || alert.path("annotations").has("unsafe_for_routes");
+        awaitsApproval || notes.has("unsafe_for_routes") || (isWide && !notes.has("proved_epoch"));
     return switch (alert.at("/annotations/decision").asText()) {
       case "approved" -> RouteReport.State.ANNOUNCED;
       case "" -> waits ? RouteReport.State.AWAITING_APPROVAL : RouteReport.State.ANNOUNCED;

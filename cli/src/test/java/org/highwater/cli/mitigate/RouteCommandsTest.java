@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ class RouteCommandsTest {
       """;
 
   private final StringWriter printed = new StringWriter();
+  private final List<String> posted = new CopyOnWriteArrayList<>();
   private String otherState = "announced";
 
   @Test
@@ -47,25 +49,49 @@ class RouteCommandsTest {
     assertThat(printed.toString()).contains("of rule a-2");
   }
 
+  @Test
+  void anIncidentIsApprovedForItsTargetAloneAndWithdrawnWithThePrefixesAroundIt()
+      throws IOException {
+    String reply =
+        """
+        {"alerts": [{"rule": "a-1", "key": "192.0.2.1", "indirect": false},
+                    {"rule": "a-2", "key": "192.0.2.0/24", "indirect": true}],
+         "mitigations": [{"id": "host", "rule": "a-1", "key": "192.0.2.1", "state": "%1$s"},
+                         {"id": "block", "rule": "a-2", "key": "192.0.2.0/24", "state": "%1$s"}]}
+        """;
+    run(new RouteCommands.Approve(), "i-1", reply.formatted("announced"));
+    run(new RouteCommands.Withdraw(), "i-1", reply.formatted("withdrawn"));
+    assertThat(posted)
+        .containsExactly(
+            "/v1/mitigations/host/approve",
+            "/v1/mitigations/host/withdraw",
+            "/v1/mitigations/block/withdraw");
+  }
+
   private int withdrawBeside(String announced, String rule) throws IOException {
+    RouteCommands.Withdraw command = new RouteCommands.Withdraw();
+    command.rule = rule;
+    return run(command, "192.0.2.1", REPLY.formatted(announced, otherState));
+  }
+
+  private int run(RouteCommands.Decide command, String what, String reply) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestMethod().equals("POST")) {
+              posted.add(exchange.getRequestURI().getPath());
+            }
             exchange.sendResponseHeaders(200, 0);
-            exchange
-                .getResponseBody()
-                .write(REPLY.formatted(announced, otherState).getBytes(UTF_8));
+            exchange.getResponseBody().write(reply.getBytes(UTF_8));
           }
         });
     server.start();
     URI address = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (HighwaterClient client = HighwaterClient.connect(List.of(address), "t")) {
-      RouteCommands.Withdraw command = new RouteCommands.Withdraw();
-      command.what = "192.0.2.1";
-      command.rule = rule;
+      command.what = what;
       PrintWriter writer = new PrintWriter(printed);
       return command.run(client, new Output(Output.Format.TABLE, writer, writer));
     } finally {

@@ -95,72 +95,19 @@ class RouteLeasesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void aFloodOnOneHostDropsNoPrefixAroundItUntilThatIsApproved(
-      boolean isHostFirst, boolean inOneRequest) throws IOException {
-    RouteLeases leases = leases(RouteAction.BLACKHOLE);
-    ArrayNode first = alert(isHostFirst ? VICTIM : AROUND, FIRING);
-    ArrayNode second = alert(isHostFirst ? AROUND : VICTIM, FIRING);
-    leases.accept(inOneRequest ? first.addAll(second) : first, NOW);
-    leases.accept(second, NOW);
-    assertThat(routes).containsExactly("203.0.113.5/32");
-
-    leases.accept(alert(VICTIM, RESOLVED), NOW);
-    assertThat(leases.accept(alert(AROUND, FIRING), NOW).toString()).contains("awaiting_approval");
-    assertThat(routes).as("while the prefix's longer hold-down runs").isEmpty();
-
-    leases.accept(decided(alert(AROUND, FIRING), "decision", "approved"), NOW);
-    assertThat(routes).containsExactly("203.0.113.0/25");
-  }
-
-  @Test
-  void aHostThatPassesItsThresholdOnlyInItsFloodsFirstWholeEpochHoldsThePrefixBack()
-      throws IOException {
-    ArrayNode host = alert(VICTIM, FIRING);
-    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(5).toString());
-    leases(RouteAction.BLACKHOLE).accept(host.addAll(alert(AROUND, FIRING)), NOW.plusSeconds(10));
-    assertThat(routes).containsExactly("203.0.113.5/32");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"10, false", "60, false", "65, true"})
-  void aHostThatPassesItsThresholdWithinItsWindowHoldsThePrefixBack(int later, boolean isDropped)
-      throws IOException {
-    ArrayNode host = decided(alert(VICTIM, FIRING), "window_seconds", "60");
-    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(later).toString());
-    leases(RouteAction.BLACKHOLE).accept(host.addAll(alert(AROUND, FIRING)), NOW.plusSeconds(70));
-    assertThat(routes.contains("203.0.113.0/25")).isEqualTo(isDropped);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, false", "25, false", "30, true"})
-  void aHostsAlertThatEndedWhileThePrefixWaitedHoldsItBack(int prefixStart, boolean isDropped)
+  @CsvSource({"proved_epoch, 7", "decision, approved"})
+  void aPrefixIsDroppedOnlyWithEvidenceOrAnApproval(String annotation, String value)
       throws IOException {
     RouteLeases leases = leases(RouteAction.BLACKHOLE);
     leases.accept(alert(VICTIM, FIRING), NOW);
-    leases.accept(alert(VICTIM, 30), NOW.plusSeconds(31));
-    ArrayNode prefix = alert(AROUND, FIRING);
-    ((ObjectNode) prefix.get(0)).put("startsAt", NOW.plusSeconds(prefixStart).toString());
-    leases.accept(prefix, NOW.plusSeconds(95));
-    assertThat(routes).isEqualTo(isDropped ? Set.of("203.0.113.0/25") : Set.of());
-  }
+    assertThat(leases.accept(alert(AROUND, FIRING), NOW).toString()).contains("awaiting_approval");
+    assertThat(routes).containsExactly("203.0.113.5/32");
 
-  @Test
-  void aSpreadFloodKeepsItsRouteWhenAHostInsideItFiresLater() throws IOException {
-    RouteLeases leases = leases(RouteAction.BLACKHOLE);
-    leases.accept(alert(AROUND, FIRING), NOW);
-    ArrayNode host = alert(VICTIM, FIRING);
-    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(10).toString());
-    leases.accept(host, NOW.plusSeconds(15));
+    leases.accept(decided(alert(AROUND, FIRING), annotation, value), NOW);
     assertThat(routes).containsExactlyInAnyOrder("203.0.113.0/25", "203.0.113.5/32");
-  }
 
-  @Test
-  void aHostsFloodOfAnotherProtocolHoldsNoPrefixBack() throws IOException {
-    leases(RouteAction.FLOWSPEC)
-        .accept(
-            alert(VICTIM + ";proto=6", FIRING).addAll(alert(AROUND + ";proto=17", FIRING)), NOW);
-    assertThat(routes).hasSize(2);
+    leases.accept(alert(AROUND, FIRING), NOW);
+    assertThat(routes).containsExactly("203.0.113.5/32");
   }
 
   @Test

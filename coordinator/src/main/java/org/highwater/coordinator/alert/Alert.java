@@ -13,6 +13,7 @@ import org.highwater.core.query.Threshold;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.jspecify.annotations.Nullable;
 
 /**
  * News that an alert is firing or is resolved.
@@ -51,6 +52,16 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
 
   Alert with(AlertTrack other) {
     return new Alert(rule, query, other, firing, epoch);
+  }
+
+  /** Takes over what {@code RouteEvidence} has noted in the key's present track, if anything. */
+  Alert withVerdictOf(@Nullable AlertTrack judged) {
+    AlertTrack verdict = firing && judged != null ? judged : AlertTrack.getDefaultInstance();
+    return with(
+        track.toBuilder()
+            .setProvedEpoch(verdict.getProvedEpoch())
+            .setUnproved(verdict.getUnproved())
+            .build());
   }
 
   /** Whether an operator has withdrawn its routes. */

@@ -13,15 +13,11 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.highwater.coordinator.route.RangeRuns;
-import org.highwater.coordinator.route.RouteWaits;
-import org.highwater.coordinator.route.RouteWaits.Wait;
+import org.highwater.coordinator.route.RangeListing;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.json.Prefixes;
-import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.state.message.AlertProgress;
@@ -29,7 +25,6 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertTrack.Kind;
 import org.highwater.state.message.EndedIncident;
-import org.highwater.state.message.RouteReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,37 +62,22 @@ final class AlertTracker {
 
   private static final Condition TOO_MANY = new Condition(Kind.TOO_MANY_KEYS, "");
 
-  private static final Set<RouteReport.State> STANDING =
-      Set.of(RouteReport.State.ANNOUNCED, RouteReport.State.DRY_RUN);
-
   private final AlertRule rule;
   private final Query query;
   private final AlertKeys keys;
-  private final RouteWaits waits;
   private final Evidence evidence;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
   private final List<EndedIncident> ended;
-
-  /** The keys whose routes stood at the destination's last word, or would have in a dry run. */
-  private final List<String> announced;
-
   private DeviceSet suspects;
   private long nextEpoch;
   private boolean finished;
 
-  AlertTracker(
-      AlertRule rule, Query query, AlertProgress from, Evidence evidence, RouteWaits waits) {
-    this.waits = waits;
+  AlertTracker(AlertRule rule, Query query, AlertProgress from, Evidence evidence) {
     this.evidence = evidence;
     this.rule = rule;
     this.query = query;
     keys = new AlertKeys(query);
     ended = new ArrayList<>(from.getEndedList());
-    announced =
-        from.getRoutesMap().entrySet().stream()
-            .filter(route -> STANDING.contains(route.getValue().getState()))
-            .map(Map.Entry::getKey)
-            .toList();
     nextEpoch = from.getNextEpoch();
     suspects = DeviceSet.parse(from.getSuspects());
     from.getTracksList().forEach(track -> tracks.put(Condition.of(track), track));
@@ -181,7 +161,7 @@ final class AlertTracker {
   Optional<Alert> accept(Notices.Notice notice) {
     Condition condition = new Condition(Kind.KEY, keys.of(notice.keyParts()));
     if (!rule.getOnKeys()
-        || !waitOf(condition.key()).isOver(notice.epoch(), notice.epoch())
+        || !hasLasted(notice.epoch(), notice.epoch())
         || notice.epoch() < nextEpoch
         || tracks.containsKey(condition)
         || room() <= 0) {
@@ -210,13 +190,12 @@ final class AlertTracker {
    * answers show the run of a key that had no room, so it loses nothing by that.
    */
   private void giveRoomToLastingKeys(Answer answer) {
-    int longestWait = waits.longestOf(rule).epochs();
-    if (!rule.getOnKeys() || longestWait <= 1) {
+    if (!rule.getOnKeys() || rule.getForEpochs() <= 1) {
       return;
     }
     Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
     Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
-    long earliest = answer.epoch() - longestWait + 1;
+    long earliest = answer.epoch() - rule.getForEpochs() + 1;
     // A range's key may have a longer run than its own, which the answers show while they are kept.
     boolean goesByAnswers =
         query.isRange() && !lasting.isEmpty() && evidence.latestFinal(earliest) != null;
@@ -226,65 +205,25 @@ final class AlertTracker {
     lasting.removeIf(key -> tracks.containsKey(new Condition(Kind.KEY, key)));
     List<AlertTrack> yielding =
         tracks.values().stream()
-            .filter(
-                isWaiting.and(
-                    track -> !waitOf(track.getKey()).isOver(track.getSinceEpoch(), answer.epoch())))
+            .filter(isWaiting.and(track -> !hasLasted(track.getSinceEpoch(), answer.epoch())))
             .sorted(Comparator.comparingLong(AlertTrack::getSinceEpoch))
             .collect(Collectors.toCollection(ArrayList::new));
     long places = Math.max(0, room() + yielding.size());
-    Map<String, Long> starts = new LinkedHashMap<>();
-    lasting.forEach(key -> starts.put(key, answer.epoch() - waitOf(key).epochs() + 1));
-    RangeRuns runs =
-        new RangeRuns(
-            epoch -> Optional.ofNullable(evidence.latestFinal(epoch)).map(this::alarmingKeys));
-    long first = starts.values().stream().min(Long::compare).orElse(answer.epoch());
-    for (long epoch = first; epoch < answer.epoch() && places > 0 && !starts.isEmpty(); epoch++) {
-      long at = epoch;
+    for (long epoch = earliest;
+        epoch < answer.epoch() && places > 0 && !lasting.isEmpty();
+        epoch++) {
+      Set<String> listed = alarmingKeys(evidence.latestFinal(epoch));
       Predicate<String> goesOn =
-          query.isRange()
-              ? key -> runs.goesOn(key, at)
-              : alarmingKeys(evidence.latestFinal(epoch))::contains;
-      starts.entrySet().removeIf(run -> run.getValue() <= at && !goesOn.test(run.getKey()));
+          query.isRange() ? new RangeListing(listed)::isContinuedBy : listed::contains;
+      lasting.removeIf(goesOn.negate());
     }
-    if (places > 0 && query.isRange() && waits.longestOf(rule).isForParts()) {
-      keepRunsForRoutes(starts, runs, answer.epoch());
-    }
-    for (Map.Entry<String, Long> run : starts.entrySet().stream().limit(places).toList()) {
+    for (String key : lasting.stream().limit(places).toList()) {
       if (room() <= 0) {
         tracks.remove(Condition.of(yielding.removeLast()));
       }
-      AlertTrack track =
-          AlertTrack.newBuilder().setKey(run.getKey()).setSinceEpoch(run.getValue()).build();
+      AlertTrack track = AlertTrack.newBuilder().setKey(key).setSinceEpoch(earliest).build();
       tracks.put(Condition.of(track), track);
     }
-  }
-
-  /**
-   * A host's flood must get no route from another key's run. So a key needs a run of its own,
-   * unless all of it is dropped already.
-   */
-  private void keepRunsForRoutes(Map<String, Long> starts, RangeRuns runs, long epoch) {
-    List<Prefix> dropped =
-        announced.stream()
-            .filter(key -> isSurelyFiring(tracks.get(new Condition(Kind.KEY, key))))
-            .map(key -> Prefixes.parse(key).orElseThrow())
-            .toList();
-    for (String key : List.copyOf(starts.keySet())) {
-      Prefix prefix = Prefixes.parse(key).orElseThrow();
-      if (dropped.stream().noneMatch(wider -> wider.covers(prefix))) {
-        Wait wait = waitOf(key);
-        runs.ownStart(key, epoch, wait.epochs(), wait.startOf(lastEndOf(key) + 1))
-            .ifPresentOrElse(start -> starts.put(key, start), () -> starts.remove(key));
-      }
-    }
-  }
-
-  /** The last epoch in which an alert for the key may have been resolved. */
-  private long lastEndOf(String key) {
-    return ended.stream()
-        .filter(alert -> alert.getKey().equals(key))
-        .mapToLong(EndedIncident::getResolvedEpoch)
-        .reduce(forgottenThrough(), Math::max);
   }
 
   private long forgottenThrough() {
@@ -329,22 +268,20 @@ final class AlertTracker {
               if (isSurelyFiring(before)) {
                 return;
               }
-              Wait wait = waitOf(condition.key());
               long since = answer.epoch();
               long until = answer.epoch();
-              while (!wait.isOver(since, until)
+              while (!hasLasted(since, until)
                   && keysAt.apply(since - 1).contains(condition.key())) {
                 since--;
               }
               since = since == nextEpoch ? startOfRun(before, since) : since;
-              while (!wait.isOver(since, until)
+              while (!hasLasted(since, until)
                   && keysAt.apply(until + 1).contains(condition.key())) {
                 until++;
               }
-              if (wait.isOver(since, until)) {
+              if (hasLasted(since, until)) {
                 resolveIfInDoubt(before, until, news);
-                tracks.put(
-                    condition, seen.setSinceEpoch(wait.startOf(since)).setFiring(true).build());
+                tracks.put(condition, seen.setSinceEpoch(since).setFiring(true).build());
                 news.add(new Alert(rule, query, tracks.get(condition), true, until));
               }
             });
@@ -386,21 +323,17 @@ final class AlertTracker {
             tracks.put(condition, before.toBuilder().setAbsentEpochs((int) absentEpochs).build());
             return;
           }
-          Wait wait = waitOf(condition.key());
           long since = revision.epoch();
           long until = revision.epoch();
-          while (!wait.isOver(since, until)
-              && since > wait.fromEpoch()
-              && keysAt.apply(since - 1).contains(condition.key())) {
+          while (!hasLasted(since, until) && keysAt.apply(since - 1).contains(condition.key())) {
             since--;
           }
-          while (!wait.isOver(since, until)
+          while (!hasLasted(since, until)
               && until + 1 < nextEpoch
               && keysAt.apply(until + 1).contains(condition.key())) {
             until++;
           }
-          AlertTrack track =
-              seen.setSinceEpoch(wait.startOf(since)).setFiring(wait.isOver(since, until)).build();
+          AlertTrack track = seen.setSinceEpoch(since).setFiring(hasLasted(since, until)).build();
           if (track.getFiring() || until + 1 == nextEpoch) {
             tracks.put(condition, track);
           }
@@ -437,7 +370,7 @@ final class AlertTracker {
     }
     // The answers still show the alerts that there was no room to remember.
     long forgottenThrough = forgottenThrough();
-    int forEpochs = waitOf(key).epochs();
+    int forEpochs = rule.getForEpochs();
     long reach = (long) rule.getHoldDownEpochs() + forEpochs - 1;
     long from = epoch - Math.min(reach, RevisionFollower.REVISED_EPOCHS);
     int run = 0;
@@ -479,8 +412,8 @@ final class AlertTracker {
     return all;
   }
 
-  private Wait waitOf(String key) {
-    return waits.of(rule, key);
+  private boolean hasLasted(long sinceEpoch, long epoch) {
+    return epoch - sinceEpoch + 1 >= rule.getForEpochs();
   }
 
   /**
@@ -556,10 +489,8 @@ final class AlertTracker {
   private void present(Condition condition, AlertTrack.Builder seen, long epoch, List<Alert> news) {
     AlertTrack before = tracks.get(condition);
     boolean wasFiring = isSurelyFiring(before);
-    Wait wait = waitOf(condition.key());
-    long sinceEpoch =
-        wasFiring ? startOfRun(before, epoch) : wait.startOf(startOfRun(before, epoch));
-    if (before != null && before.getInDoubt() && !wait.isOver(sinceEpoch, epoch)) {
+    long sinceEpoch = startOfRun(before, epoch);
+    if (before != null && before.getInDoubt() && !hasLasted(sinceEpoch, epoch)) {
       // To resolve it now would withdraw the route of an attack that may never have stopped.
       tracks.put(
           condition, before.toBuilder().setRelistedEpoch(sinceEpoch).clearUnknownEpochs().build());
@@ -570,9 +501,7 @@ final class AlertTracker {
       seen.setQueryName(before.getQueryName());
     }
     AlertTrack track =
-        seen.setSinceEpoch(sinceEpoch)
-            .setFiring(wasFiring || wait.isOver(sinceEpoch, epoch))
-            .build();
+        seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || hasLasted(sinceEpoch, epoch)).build();
     tracks.put(condition, track);
     if (track.getFiring() && !wasFiring) {
       news.add(new Alert(rule, query, track, true, epoch));

@@ -20,7 +20,6 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
-import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.query.QueryRequest;
@@ -37,7 +36,6 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.FormerWebhook;
-import org.highwater.state.message.RouteReport;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.process.PeriodicTask;
 import org.jspecify.annotations.Nullable;
@@ -207,7 +205,7 @@ public final class Alerter implements AutoCloseable {
     notices.expire(Epochs.at(nowMs));
     Set<Long> queries = rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet());
     if (reader == null || !reader.isCurrent(state.answers(), queries)) {
-      reader = new AnswerReader(state.answers(), notices, queries);
+      reader = new AnswerReader(state.answers(), state.queries(), notices, queries);
     }
     for (AlertDestination destination : destinations) {
       deliveryTo(destination)
@@ -270,9 +268,7 @@ public final class Alerter implements AutoCloseable {
             .filter(AlertState::announcesRoutes);
     if (mitigate.isPresent()) {
       // Its rules were checked when they were added.
-      return isHeldPrefix(alert, mitigate.get())
-          ? List.of("a part of it may be all its flood")
-          : List.of();
+      return List.of();
     }
     QueryRequest request = stored.versionAt(alert.track().getListedEpoch()).request();
     List<String> owners =
@@ -282,18 +278,6 @@ public final class Alerter implements AutoCloseable {
             request.draft(),
             state.queries().lists()::find);
     return Stream.concat(RouteAction.hazardsOf(request).stream(), owners.stream()).toList();
-  }
-
-  /** A {@code mitigate} that has restarted no longer knows which ended alert held it back. */
-  private boolean isHeldPrefix(Alert alert, AlertDestination to) {
-    AlertProgress told = progressOf(alert.rule());
-    String key = alert.track().getKey();
-    RouteReport report = told.getRoutesMap().get(key);
-    return report != null
-        && report.getState() == RouteReport.State.AWAITING_APPROVAL
-        && told.getTracksList().stream()
-            .anyMatch(track -> Alert.incident(alert.rule(), track).equals(alert.incident()))
-        && RouteWaits.at(to, state).of(alert.rule(), key).isForParts();
   }
 
   /** An operator may be waiting to see these. */
@@ -352,7 +336,8 @@ public final class Alerter implements AutoCloseable {
                     track.getKind(),
                     track.getKey(),
                     track.getSinceEpoch(),
-                    track.getAbsentEpochs() > 0))
+                    track.getAbsentEpochs() > 0,
+                    track.getUnproved()))
         .toList();
   }
 }

@@ -5,9 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.highwater.coordinator.route.RouteEvidence;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.state.machine.AnswerState;
+import org.highwater.state.machine.QueryState;
+import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
 import org.highwater.state.model.SwitchRoster;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * query, a block at a time, and parses an answer once. So a rule's work depends neither on how many
  * other queries there are, nor on how many rules follow its own.
  */
-final class AnswerReader {
+final class AnswerReader implements RouteEvidence.Published {
   /** Positions in a block. Reading one from disk takes a few milliseconds. */
   static final int BLOCK_POSITIONS = 2_048;
 
@@ -37,6 +40,7 @@ final class AnswerReader {
   private record Name(long query, long epoch, long revision) {}
 
   private final AnswerState answers;
+  private final QueryState saved;
   private final Notices notices;
   private final Set<Long> queries;
   private final long finalizedBelowEpoch;
@@ -44,11 +48,13 @@ final class AnswerReader {
   private final LinkedHashMap<Long, Block> blocks = new LinkedHashMap<>();
   private final LinkedHashMap<Name, Parsed> parsed = new LinkedHashMap<>();
   private long parsedBytes;
+  private @Nullable Map<String, List<StoredQuery>> byOwner;
 
   /**
    * @param queries those that have rules
    */
-  AnswerReader(AnswerState answers, Notices notices, Set<Long> queries) {
+  AnswerReader(AnswerState answers, QueryState saved, Notices notices, Set<Long> queries) {
+    this.saved = saved;
     this.notices = notices;
     this.answers = answers;
     this.queries = queries;
@@ -113,6 +119,29 @@ final class AnswerReader {
             .filter(entry -> entry.position() <= through && queries.contains(entry.query()))
             .collect(Collectors.groupingBy(StreamEntry::query)),
         through);
+  }
+
+  @Override
+  public List<StoredQuery> queriesOf(String owner) {
+    if (byOwner == null) {
+      byOwner = saved.all().stream().collect(Collectors.groupingBy(StoredQuery::owner));
+    }
+    return byOwner.getOrDefault(owner, List.of());
+  }
+
+  @Override
+  public int latestRevision(long query, long epoch) {
+    int revision = -1;
+    while (answers.readSplit(query, epoch, revision + 1) != null) {
+      revision++;
+    }
+    return revision;
+  }
+
+  @Override
+  public @Nullable Answer answer(long query, long epoch, long revision) {
+    Parsed found = read(query, epoch, revision);
+    return found == null ? null : found.answer();
   }
 
   /** Null if it is past retention. */

@@ -216,15 +216,17 @@ public final class Payloads {
               .put("summary", alert.summary(deviceNames))
               .put("incident", alert.incident())
               .put("cluster", cluster);
-      List<String> reasons = hazards.apply(alert);
+      List<String> reasons = new ArrayList<>(hazards.apply(alert));
+      if (!alert.track().getUnproved().isEmpty()) {
+        reasons.add(alert.track().getUnproved());
+      } else if (alert.track().getProvedEpoch() != 0) {
+        annotations.put("proved_epoch", String.valueOf(alert.track().getProvedEpoch()));
+      }
       if (!reasons.isEmpty()) {
         annotations.put("unsafe_for_routes", String.join(", and ", reasons));
       }
       if (!alert.track().getTraffic().isEmpty()) {
         annotations.put("traffic", alert.track().getTraffic());
-      }
-      if (alert.query().hasWindow()) {
-        annotations.put("window_seconds", String.valueOf(alert.query().windowSeconds()));
       }
       if (alert.track().hasApproved()) {
         annotations.put("decision", alert.isWithdrawn() ? "withdrawn" : "approved");

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.highwater.coordinator.route.RouteWaits;
+import org.highwater.coordinator.route.RouteEvidence;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The order of publication and the roster are the same on every coordinator, and no clock is
  * read, so any coordinator can carry on from {@link #progress} with the same result.
  */
-final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare.History {
+final class RevisionFollower
+    implements AlertTracker.Evidence, RouteEvidence.OwnAnswers, WholeNetworkShare.History {
 
   /** After an outage, switches are asked for the reports of this many epochs at once. */
   static final int REVISED_EPOCHS = 64;
@@ -80,14 +81,9 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
    * @param lastEpoch of the rule or of its query, whichever ends first
    */
   RevisionFollower(
-      AlertRule rule,
-      Query query,
-      AlertProgress from,
-      long lastEpoch,
-      Answers stored,
-      RouteWaits waits) {
+      AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored) {
     this.rule = rule;
-    this.tracker = new AlertTracker(rule, query, from, this, waits);
+    this.tracker = new AlertTracker(rule, query, from, this);
     this.stored = stored;
     this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;
@@ -280,7 +276,14 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     return alarmingKeys.computeIfAbsent(epoch, unread -> tracker.alarmingKeys(latest(epoch)));
   }
 
-  private long newestEpoch() {
+  @Override
+  public boolean isComplete(long epoch) {
+    Answer answer = open(epoch);
+    return epoch < nextEpoch() || (answer != null && isFinal(answer));
+  }
+
+  @Override
+  public long newestEpoch() {
     return openRevisions.isEmpty() ? nextEpoch() - 1 : openRevisions.lastKey();
   }
 
@@ -350,7 +353,8 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
    * What was read of it, and not what is stored by now, so that every leader sees the same. It is
    * -1 if nothing was.
    */
-  private int latestRevision(long epoch) {
+  @Override
+  public int latestRevision(long epoch) {
     return epoch < nextEpoch()
         ? finalRevisions.getOrDefault(epoch, 0)
         : openRevisions.getOrDefault(epoch, -1);

@@ -11,10 +11,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.highwater.coordinator.route.RouteWaits;
-import org.highwater.core.answer.Answer;
+import org.highwater.coordinator.route.RouteEvidence;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -27,7 +25,6 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
-import org.highwater.state.message.OpenEpoch;
 import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.message.RaisedAlerts;
 import org.highwater.state.message.RouteDecision;
@@ -67,15 +64,13 @@ final class RuleOutbox {
 
   private final ClusterState state;
   private final StoredAnswers stored = new StoredAnswers();
+  private final RouteEvidence evidence = new RouteEvidence();
   private final LongConsumer skippedEpochs;
   private final List<Alert> alerts = new ArrayList<>();
   private @Nullable AlertProgress delivered;
   private @Nullable AlertProgress afterAlerts;
   private long renewedAtMs;
   private boolean owesRenewal;
-
-  /** Whether the last read stopped at an answer that must wait for other rules. */
-  private boolean isHeld;
 
   private List<RouteDecision> sentDecisions = List.of();
 
@@ -127,49 +122,6 @@ final class RuleOutbox {
     owesRenewal |= delivered != null && delivered.getRefusalsCount() > 0;
   }
 
-  /** Has the next read send all that is firing. */
-  void renewNow() {
-    owesRenewal = true;
-  }
-
-  boolean asksForLeases() {
-    return alerts.stream().anyMatch(RuleOutbox::asksForLease);
-  }
-
-  /**
-   * Whether the rule has yet to deliver what its query makes of the reports behind another query's
-   * answer.
-   */
-  boolean isBehind(Answer other, AlertRule rule, AnswerReader reader) {
-    long epoch = other.epoch();
-    AlertProgress told = delivered(rule);
-    boolean watches =
-        epoch >= rule.getFirstEpoch()
-            && epoch <= rule.getLastEpoch()
-            && state
-                .queries()
-                .find(rule.getQuery())
-                .map(StoredQuery::planned)
-                .filter(query -> epoch >= query.firstEpoch() && epoch <= query.lastEpoch())
-                .isPresent();
-    if (!watches) {
-      return false;
-    }
-    boolean isFinal = epoch < told.getNextEpoch();
-    int revision =
-        (isFinal ? told.getRevisedEpochsList() : told.getOpenEpochsList())
-            .stream()
-                .filter(one -> one.getEpoch() == epoch)
-                .mapToInt(OpenEpoch::getRevision)
-                .findFirst()
-                .orElse(isFinal ? 0 : -1);
-    AnswerReader.Parsed own = revision < 0 ? null : reader.read(rule.getQuery(), epoch, revision);
-    return own == null
-        || !RevisionFollower.unheard(own.answer())
-            .intersect(other.contributorsOfLastEpoch())
-            .isEmpty();
-  }
-
   /** The destination has accepted all of {@link #alerts}. */
   void accepted() {
     delivered = afterAlerts == null ? delivered : afterAlerts;
@@ -202,7 +154,7 @@ final class RuleOutbox {
    */
   RaisedAlerts readEvents(AlertRule rule, AnswerReader reader, int room) {
     afterAlerts = withFormerClustersInDoubt(delivered(rule), rule);
-    read(rule, RouteWaits.AS_ASKED, answer -> false, reader, room);
+    read(rule, reader, room);
     AlertProgress after = requireNonNull(afterAlerts);
     RaisedAlerts.Builder raised =
         RaisedAlerts.newBuilder()
@@ -238,30 +190,23 @@ final class RuleOutbox {
   }
 
   /** Reads on and sends nothing, and returns what is firing by then. */
-  List<AlertTrack> skim(AlertRule rule, RouteWaits waits, AnswerReader reader) {
+  List<AlertTrack> skim(AlertRule rule, AnswerReader reader) {
     if (!isIdle(rule, reader)) {
-      read(rule, waits, answer -> false, reader, Integer.MAX_VALUE);
+      read(rule, reader, Integer.MAX_VALUE);
       accepted();
     }
     return delivered(rule).getTracksList().stream().filter(AlertTrack::getFiring).toList();
   }
 
-  /**
-   * For leases: reads on even while alerts wait, so that a retry says what is true by then.
-   *
-   * @param mustWait whether an answer is not to be read yet, which holds up no renewal
-   */
-  void readLeases(
-      AlertRule rule,
-      Destination to,
-      RouteWaits waits,
-      Predicate<Answer> mustWait,
-      AnswerReader reader,
-      long nowMs) {
-    RevisionFollower follower = read(rule, waits, mustWait, reader, Integer.MAX_VALUE);
+  /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
+  void readLeases(AlertRule rule, Destination to, AnswerReader reader, long nowMs) {
+
+    AlertProgress before = afterAlerts == null ? delivered(rule) : afterAlerts;
+    RevisionFollower follower = read(rule, reader, Integer.MAX_VALUE);
     if (follower != null && afterAlerts != null) {
+      judgeRoutes(rule, before, follower, reader);
       long present = Epochs.at(nowMs);
-      boolean hasReadAll = isHeld || afterAlerts.getPosition() >= reader.lastPosition();
+      boolean hasReadAll = afterAlerts.getPosition() >= reader.lastPosition();
       boolean isCurrent = hasReadAll && follower.isCurrentAt(present);
       if (mustRenew(rule, nowMs) || (owesRenewal && isCurrent)) {
         sentDecisions = state.alerts().decisionsOf(rule);
@@ -295,6 +240,26 @@ final class RuleOutbox {
     }
     keepLastStates(rule);
     state.queries().find(rule.getQuery()).ifPresent(query -> noteTraffic(rule, query));
+    addVerdicts();
+  }
+
+  /** A lease whose verdict has changed is renewed at once, so that its routes follow. */
+  private void judgeRoutes(
+      AlertRule rule, AlertProgress before, RevisionFollower follower, AnswerReader reader) {
+    AlertProgress noted = requireNonNull(afterAlerts);
+    StoredQuery query = state.queries().find(rule.getQuery()).orElse(null);
+    if (query != null) {
+      noted = new TrafficNotes(epoch -> query.at(epoch).query()).addTo(noted);
+      afterAlerts = evidence.judge(rule, query, before, noted, state, follower, reader);
+      owesRenewal |= RouteEvidence.changesRoutes(before, afterAlerts);
+    }
+  }
+
+  private void addVerdicts() {
+    if (afterAlerts != null && !alerts.isEmpty()) {
+      Map<String, AlertTrack> judged = RouteEvidence.judgedIn(afterAlerts);
+      alerts.replaceAll(alert -> alert.withVerdictOf(judged.get(alert.track().getKey())));
+    }
   }
 
   private static boolean isUnseenSinceAGap(Alert alert) {
@@ -402,9 +367,7 @@ final class RuleOutbox {
   }
 
   /** Null if there is nothing more to follow. */
-  private @Nullable RevisionFollower read(
-      AlertRule rule, RouteWaits waits, Predicate<Answer> mustWait, AnswerReader reader, int room) {
-    isHeld = false;
+  private @Nullable RevisionFollower read(AlertRule rule, AnswerReader reader, int room) {
     AlertProgress from = afterAlerts == null ? delivered(rule) : afterAlerts;
     if (from.getFinished()) {
       return null;
@@ -435,8 +398,7 @@ final class RuleOutbox {
             stored.through(
                 reader,
                 rule.getQuery(),
-                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)),
-            waits);
+                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)));
     long firstEpoch = planned.map(PlannedQuery::firstEpoch).orElse(0L);
     if (follower.nextEpoch() < firstEpoch) {
       // The query was pending when the rule was added, and has been postponed since.
@@ -453,7 +415,6 @@ final class RuleOutbox {
                 from.getPosition(),
                 lastEpoch,
                 query.threshold() instanceof Threshold.Share,
-                mustWait,
                 room);
     adoptEarlyAlerts(follower, rule, position + 1);
     resolveOrphans(follower, rule, query, from.getPosition(), position);
@@ -497,7 +458,6 @@ final class RuleOutbox {
       long position,
       long lastEpoch,
       boolean isShare,
-      Predicate<Answer> mustWait,
       int room) {
     AnswerState answers = state.answers();
     long oldestEpoch = answers.oldestEpoch();
@@ -531,10 +491,6 @@ final class RuleOutbox {
         }
         if (skipLostEpochs(follower, rule, entry.position())) {
           // The next read begins the new history, and knows which alerts are from before it.
-          return entry.position() - 1;
-        }
-        if (mustWait.test(parsed.answer())) {
-          isHeld = true;
           return entry.position() - 1;
         }
         adoptEarlyAlerts(follower, rule, entry.position());

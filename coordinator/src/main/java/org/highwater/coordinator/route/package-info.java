@@ -1,2 +1,2 @@
-/** Says how long keys wait for their routes, and checks that those stand at their BGP speakers. */
+/** Decides whether answers justify a route, and checks that routes stand at their BGP speakers. */
 package org.highwater.coordinator.route;

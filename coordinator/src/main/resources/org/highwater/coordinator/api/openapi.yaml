@@ -1474,7 +1474,7 @@ components:
         routes: {type: array, items: {type: string}}
         decision: {enum: [approved, withdrawn]}
         decided_by: {type: string}
-        trouble: {type: string, description: "Why it was refused, or why delivery is stuck."}
+        trouble: {type: string, description: "Why it was refused or awaits approval, or why delivery is stuck."}
     Alert:
       type: object
       description: Also what a webhook receives.
@@ -1534,7 +1534,7 @@ components:
         on_keys: {type: boolean}
         on_degraded: {type: boolean}
         for_epochs: {type: integer, description: Answers in a row before an alert fires.}
-        wait_epochs: {type: integer, description: "Only when a rule for routes is added: for_epochs, or more if it must wait for narrower rules."}
+        wait_epochs: {type: integer, description: "Only when a rule for routes is added: the same as for_epochs."}
         hold_down_epochs: {type: integer, description: Answers in a row before it is resolved.}
         next_epoch:
           type: integer

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.Answer.Status;
@@ -49,12 +48,10 @@ class AlertTrackerTest {
           QUERY,
           AlertProgress.getDefaultInstance(),
           Long.MAX_VALUE,
-          new PublishedAnswers(epoch -> QUERY),
-          RouteWaits.AS_ASKED);
+          new PublishedAnswers(epoch -> QUERY));
 
   private static AlertTracker tracker() {
-    return new AlertTracker(
-        RULE, QUERY, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+    return new AlertTracker(RULE, QUERY, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS);
   }
 
   private static Answer answer(long epoch, Status status, IntStream ports) {
@@ -166,7 +163,7 @@ class AlertTrackerTest {
     tracker.accept(answer(0, Status.OK, IntStream.of(53)), DeviceSet.EMPTY);
     tracker.accept(answer(1, Status.OK, IntStream.of(53)), DeviceSet.EMPTY);
     tracker.skipTo(2 + epochs);
-    return new AlertTracker(RULE, QUERY, tracker.progress(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+    return new AlertTracker(RULE, QUERY, tracker.progress(), NO_OTHER_ANSWERS);
   }
 
   /** Each prefix is one epoch's only key. The rule asks for two epochs. */
@@ -199,8 +196,7 @@ class AlertTrackerTest {
           }
         };
     AlertTracker tracker =
-        new AlertTracker(
-            RULE, range, AlertProgress.getDefaultInstance(), earlier, RouteWaits.AS_ASKED);
+        new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), earlier);
     for (String prefix : listed.split(" ", -1)) {
       answers.add(listing(prefix, answers.size()));
       tracker.accept(answers.getLast(), DeviceSet.EMPTY);
@@ -214,8 +210,7 @@ class AlertTrackerTest {
   void aKeyOfARangeFiresThoughTheStartOfItsRunIsNoLongerKept() {
     Query range = QueryText.parse("SELECT dst_ip/16..32 HAVING bytes > 1 WITHIN 10%");
     AlertTracker tracker =
-        new AlertTracker(
-            RULE, range, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+        new AlertTracker(RULE, range, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS);
     tracker.accept(listing("10.0.0.0/19", 0), DeviceSet.EMPTY);
     tracker.accept(listing("10.0.0.0/19", 1), DeviceSet.EMPTY);
 
@@ -400,8 +395,7 @@ class AlertTrackerTest {
       int bits = epochs.get(epoch);
       IntStream ports = IntStream.range(0, 3).filter(port -> (bits >> port & 1) != 0);
       Answer answer = answer(epoch, Status.values()[bits / 8], ports);
-      rebuilt =
-          new AlertTracker(RULE, QUERY, rebuilt.progress(), NO_OTHER_ANSWERS, RouteWaits.AS_ASKED);
+      rebuilt = new AlertTracker(RULE, QUERY, rebuilt.progress(), NO_OTHER_ANSWERS);
       List<Alert> news = lasting.accept(answer, DeviceSet.EMPTY);
       assertThat(rebuilt.accept(answer, DeviceSet.EMPTY)).isEqualTo(news);
       news.forEach(alert -> ids.add(alert.id()));

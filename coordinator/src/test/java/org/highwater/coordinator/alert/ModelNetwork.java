@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
@@ -87,8 +86,7 @@ final class ModelNetwork {
             ? AlertProgress.newBuilder().setNextEpoch(rule.getFirstEpoch()).build()
             : progress,
         rule.getLastEpoch(),
-        published,
-        RouteWaits.AS_ASKED);
+        published);
   }
 
   /** Publishes an answer or a revision for each epoch, with these switches added. */

@@ -11,7 +11,6 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.Answer.Status;
@@ -73,7 +72,7 @@ class RevisionFollowerTest {
 
   private RevisionFollower follower(Query query, AlertProgress from) {
     isShare = query.threshold() instanceof Threshold.Share;
-    return new RevisionFollower(RULE, query, from, Long.MAX_VALUE, published, RouteWaits.AS_ASKED);
+    return new RevisionFollower(RULE, query, from, Long.MAX_VALUE, published);
   }
 
   private List<Alert> publish(RevisionFollower follower, Answer answer) {
@@ -176,8 +175,7 @@ class RevisionFollowerTest {
     AlertProgress progress = AlertProgress.newBuilder().setNextEpoch(100).build();
     for (long now = 100; now < 200; now++) {
       RevisionFollower leader =
-          new RevisionFollower(
-              rule, ABSOLUTE, progress, Long.MAX_VALUE, published, RouteWaits.AS_ASKED);
+          new RevisionFollower(rule, ABSOLUTE, progress, Long.MAX_VALUE, published);
       assertThat(publish(leader, answer(now, 0, "", 100, 0))).isEmpty();
       if (now >= 118) {
         assertThat(publish(leader, answer(now - 18, 1, "0-1", 100, 0))).isEmpty();
@@ -219,8 +217,7 @@ class RevisionFollowerTest {
             ABSOLUTE,
             AlertProgress.newBuilder().setAwaited("0").build(),
             Long.MAX_VALUE,
-            published,
-            RouteWaits.AS_ASKED);
+            published);
     assertThat(publish(follower, answer(0, 0, "0", 100, 200))).hasSize(1);
     for (int epoch = 1; epoch <= 3; epoch++) {
       publish(follower, answer(epoch, 0, "0", 100, 0));
@@ -321,8 +318,7 @@ class RevisionFollowerTest {
             ABSOLUTE,
             AlertProgress.newBuilder().setAwaited("0").build(),
             Long.MAX_VALUE,
-            published,
-            RouteWaits.AS_ASKED);
+            published);
     List<Alert> news = new ArrayList<>();
     for (int epoch = 0; epoch < 9; epoch++) {
       news.addAll(

@@ -85,7 +85,7 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  Outcome request(Command.Builder command) {
+  public Outcome request(Command.Builder command) {
     return apply(command.setCaller(administrator()));
   }
 
@@ -111,20 +111,26 @@ public final class Replica implements AutoCloseable {
 
   /** Assessed against the present plan, at a cost of 10 counters. */
   Command.Builder submission(String key, long countersLeft) {
+    return submission(
+        "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%", key, countersLeft);
+  }
+
+  private Command.Builder submission(String text, String key, long countersLeft) {
     CapacityClaim claim =
         new CapacityClaim(
             state.catalog().plan().version(),
             Cost.of(counters(10)),
             Cost.of(counters(countersLeft)));
     return AdmissionCodec.submit(
-        QueryText.parse("SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%"),
-        new Verdict.Admitted(new Envelope(1e6, 1e5), claim, false),
-        key,
-        0);
+        QueryText.parse(text), new Verdict.Admitted(new Envelope(1e6, 1e5), claim, false), key, 0);
   }
 
   public PlannedQuery submit() {
     return StoredQuery.load(request(submission("", 1_000)).getQuery()).planned();
+  }
+
+  public PlannedQuery submit(String text) {
+    return StoredQuery.load(request(submission(text, "", 1_000)).getQuery()).planned();
   }
 
   /** Assessed against the present plan, with no room left. */

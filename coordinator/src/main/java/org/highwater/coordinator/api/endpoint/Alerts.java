@@ -12,7 +12,6 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.RouteRules;
-import org.highwater.coordinator.route.RouteWaits;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AbsentSwitches;
@@ -107,8 +106,12 @@ final class Alerts {
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     ObjectNode json = view(saved);
-    RouteWaits.epochsToRaise(saved, backend.state())
-        .ifPresent(wait -> json.put("wait_epochs", wait));
+    backend
+        .state()
+        .alerts()
+        .destination(saved.getDestination())
+        .filter(AlertState::announcesRoutes)
+        .ifPresent(_ -> json.put("wait_epochs", saved.getForEpochs()));
     return Reply.json(json).withStatus(201);
   }
 

@@ -159,6 +159,12 @@ public final class Mitigations {
     // An edit changes the traffic before the routes follow it.
     json.put("version", Secrets.sha256(json + mitigation.track().getTraffic()).substring(0, 16));
     String trouble = progress.getRefusalsOrDefault(key, progress.getDeliveryError());
+    if (trouble.isEmpty()
+        && report
+            .filter(one -> one.getState() == RouteReport.State.AWAITING_APPROVAL)
+            .isPresent()) {
+      trouble = mitigation.track().getUnproved();
+    }
     return trouble.isEmpty() ? json : json.put("trouble", trouble);
   }
 }

@@ -1,0 +1,428 @@
+package org.highwater.coordinator.route;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.highwater.coordinator.route.Listing.Target;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.highwater.core.route.KeyTraffic;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.RouteReport;
+import org.highwater.state.model.StoredQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of one rule's firing keys may be dropped without approval, and says why the others
+ * may not. It reads answers, and never another rule's alerts or a clock.
+ *
+ * <p>A key wider than a host is <em>proved</em> by an epoch if {@link SpreadFloods} finds it there
+ * and in as many epochs before as the rule's {@code for} asks. Only answers that lack no awaited
+ * switch count, together with those of the owner's other queries over the same reports. A proof
+ * begins a route only while it is recent. It keeps one until the key has been listed without a new
+ * proof for the rule's hold-down, so a host's flood does not prolong a carpet's route.
+ * journal/evidence-for-wide-routes.md has the options.
+ */
+public final class RouteEvidence {
+  /** The rule's own answers, as far as it has read them. */
+  public interface OwnAnswers {
+    long newestEpoch();
+
+    /** -1 if the epoch has no answer. */
+    int latestRevision(long epoch);
+
+    /** Whether that revision lacks no awaited switch. */
+    boolean isComplete(long epoch);
+  }
+
+  /** Any query's published answers. */
+  public interface Published {
+    /** Null if it is not kept. */
+    @Nullable Answer answer(long query, long epoch, long revision);
+
+    /** -1 if the epoch has no answer. */
+    int latestRevision(long query, long epoch);
+
+    /** Those that are not forgotten. */
+    List<StoredQuery> queriesOf(String owner);
+  }
+
+  /** Older evidence begins no route. It is a minute, the default hold-down. */
+  private static final int RECENT_EPOCHS = 12;
+
+  static final String NO_QUERY =
+      "it may be one host's flood: its owner has no query for single addresses with the same"
+          + " filter, measure and window, and one threshold";
+  static final String INCOMPLETE =
+      "it may be one host's flood: the answers that would tell lack a switch or a part of the"
+          + " window, or have yet to come";
+  static final String NOT_SPREAD =
+      "it may be a flood on a part of it: it does not pass its threshold without its hosts and"
+          + " narrower routes";
+  static final String TOO_BRIEF = "its own flood has not lasted as long as its rule asks";
+
+  /** Which revision of each query's answer a finding rests on. */
+  private record Basis(
+      int revision, boolean isComplete, Map<Long, Integer> hosts, Map<Long, Integer> narrower) {}
+
+  /**
+   * What one epoch shows.
+   *
+   * @param shown the listed hosts, and the prefixes that pass without theirs
+   * @param refuted the other prefixes, as far as there were answers to judge them by
+   */
+  private record Finding(Basis basis, Set<Target> shown, Set<Target> refuted) {}
+
+  /** Saves parsing answers again. It changes no verdict. */
+  private final NavigableMap<Long, Finding> findings = new TreeMap<>();
+
+  /**
+   * Returns {@code after} with a verdict in each firing track that needs one.
+   *
+   * @param before the progress that was judged last
+   */
+  public AlertProgress judge(
+      AlertRule rule,
+      StoredQuery stored,
+      AlertProgress before,
+      AlertProgress after,
+      ClusterState state,
+      OwnAnswers own,
+      Published published) {
+    if (Listing.destinationOf(stored.newest().query()).isEmpty()) {
+      return after;
+    }
+    Map<String, AlertTrack> earlier = judgedIn(before);
+    AlertProgress.Builder judged = after.toBuilder();
+    Judgement judgement = null;
+    for (int i = 0; i < after.getTracksCount(); i++) {
+      AlertTrack track = after.getTracks(i);
+      if (needsProof(rule, stored, track)) {
+        if (judgement == null) {
+          judgement = new Judgement(rule, stored, state, own, published);
+        }
+        AlertTrack last = earlier.get(track.getKey());
+        boolean isSame =
+            last != null
+                && last.getSinceEpoch() == track.getSinceEpoch()
+                && last.getTraffic().equals(track.getTraffic());
+        long provedEpoch = last != null && isSame ? last.getProvedEpoch() : 0;
+        judged.setTracks(i, judgement.on(track, provedEpoch, hasRoute(after, track.getKey())));
+      } else if (isJudged(track)) {
+        judged.setTracks(i, track.toBuilder().clearProvedEpoch().clearUnproved());
+      }
+    }
+    if (judgement == null) {
+      findings.clear();
+    }
+    return judged.build();
+  }
+
+  /** By key, the tracks that have a verdict. */
+  public static Map<String, AlertTrack> judgedIn(AlertProgress progress) {
+    return progress.getTracksList().stream()
+        .filter(RouteEvidence::isJudged)
+        .collect(Collectors.toMap(AlertTrack::getKey, track -> track));
+  }
+
+  private static boolean isJudged(AlertTrack track) {
+    return track.getProvedEpoch() != 0 || !track.getUnproved().isEmpty();
+  }
+
+  /** Whether a key has been proved since, or has a route that it is no longer allowed. */
+  public static boolean changesRoutes(AlertProgress before, AlertProgress after) {
+    Map<String, AlertTrack> earlier = judgedIn(before);
+    for (AlertTrack track : judgedIn(after).values()) {
+      AlertTrack last = earlier.get(track.getKey());
+      boolean isProved = track.getProvedEpoch() != 0;
+      if (last != null
+          && isProved != (last.getProvedEpoch() != 0)
+          && (isProved || hasRoute(after, track.getKey()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A range's host can fire on the run of a prefix around it, which shows nothing of the host. */
+  private static boolean needsProof(AlertRule rule, StoredQuery stored, AlertTrack track) {
+    if (!track.getFiring() || track.getKind() != AlertTrack.Kind.KEY) {
+      return false;
+    }
+    Query query = stored.at(track.getListedEpoch()).query();
+    List<Prefix> dropped =
+        KeyTraffic.countedIn(Target.of(query, partsOf(track)).prefix(), query.filter().dstIp());
+    return dropped.size() != 1
+        || !Listing.isHost(dropped.getFirst())
+        || (query.isRange() && rule.getForEpochs() > 1);
+  }
+
+  /** Tracks that version 0.1.0 saved have only the joined key. */
+  private static List<String> partsOf(AlertTrack track) {
+    return track.getKeyPartsCount() > 0
+        ? track.getKeyPartsList()
+        : List.of(track.getKey().split(" "));
+  }
+
+  /** Whether the key's route stood at the destination's last word, or would have in a dry run. */
+  private static boolean hasRoute(AlertProgress progress, String key) {
+    RouteReport report = progress.getRoutesMap().get(key);
+    return report != null
+        && report.getState() != RouteReport.State.AWAITING_APPROVAL
+        && report.getState() != RouteReport.State.WITHDRAWN;
+  }
+
+  /** The verdicts at one moment. */
+  private final class Judgement {
+    private final AlertRule rule;
+    private final StoredQuery stored;
+    private final OwnAnswers own;
+    private final Published published;
+    private final List<StoredQuery> forHosts;
+    private final List<StoredQuery> forNarrowerRoutes;
+    private final Map<Long, @Nullable Finding> current = new HashMap<>();
+    private final long newestEpoch;
+    private final long oldestEpoch;
+
+    Judgement(
+        AlertRule rule,
+        StoredQuery stored,
+        ClusterState state,
+        OwnAnswers own,
+        Published published) {
+      this.rule = rule;
+      this.stored = stored;
+      this.own = own;
+      this.published = published;
+      List<StoredQuery> others =
+          published.queriesOf(rule.getOwner()).stream()
+              .filter(other -> other.number() != stored.number())
+              .toList();
+      forHosts = others.stream().filter(other -> listsHosts(other.newest().query())).toList();
+      Set<Long> withRoutes =
+          state.alerts().rules().stream()
+              .filter(other -> other.getOnKeys() && other.getOwner().equals(rule.getOwner()))
+              .filter(other -> other.getDestination().equals(rule.getDestination()))
+              .map(AlertRule::getQuery)
+              .collect(Collectors.toSet());
+      forNarrowerRoutes =
+          others.stream()
+              .filter(other -> withRoutes.contains(other.number()))
+              .filter(other -> listsNarrowerPrefixes(other.newest().query()))
+              .toList();
+      newestEpoch = own.newestEpoch();
+      // With a router that exports flows, the newest evidence is as old as its delay.
+      long completeEpoch = newestEpoch;
+      while (completeEpoch > newestEpoch - Epochs.MAX_REVISABLE_EPOCHS
+          && !own.isComplete(completeEpoch)) {
+        completeEpoch--;
+      }
+      oldestEpoch = Math.max(rule.getFirstEpoch(), completeEpoch - RECENT_EPOCHS + 1);
+      findings.headMap(oldestEpoch - rule.getForEpochs()).clear();
+    }
+
+    private static boolean listsHosts(Query query) {
+      return listsHosts(query, false) || listsHosts(query, true);
+    }
+
+    private static boolean listsHosts(Query query, boolean v6) {
+      return Listing.destinationOf(query)
+          .filter(part -> part.longest(v6) == Listing.hostLength(v6))
+          .isPresent();
+    }
+
+    private boolean listsNarrowerPrefixes(Query other) {
+      var wide = Listing.destinationOf(stored.newest().query()).orElseThrow();
+      return Listing.destinationOf(other).stream()
+          .anyMatch(
+              part ->
+                  List.of(false, true).stream()
+                      .anyMatch(
+                          v6 ->
+                              part.shortest(v6) < Listing.hostLength(v6)
+                                  && part.longest(v6) > wide.shortest(v6)));
+    }
+
+    /**
+     * @param provedEpoch the last epoch that is known to have proved this alert's key, or 0
+     */
+    AlertTrack on(AlertTrack track, long provedEpoch, boolean hasRoute) {
+      Query query = stored.at(track.getListedEpoch()).query();
+      Target target = Target.of(query, partsOf(track));
+      LongFunction<@Nullable Finding> findingAt =
+          epoch -> stored.at(epoch).query().filter().equals(query.filter()) ? at(epoch) : null;
+      long proved = provedEpoch;
+      long refuted = 0;
+      boolean isShown = false;
+      long firstEpoch = Math.max(oldestEpoch, track.getSinceEpoch());
+      for (long epoch = newestEpoch; epoch >= firstEpoch && epoch > proved; epoch--) {
+        Finding finding = findingAt.apply(epoch);
+        if (finding != null && finding.shown().contains(target)) {
+          isShown |= refuted == 0;
+          proved = hasLasted(target, query, epoch, findingAt) ? epoch : proved;
+        } else if (finding != null && finding.refuted().contains(target)) {
+          refuted = Math.max(refuted, epoch);
+        }
+      }
+      int holdDown = rule.getHoldDownEpochs();
+      boolean holds =
+          hasRoute
+              ? refuted < proved + holdDown
+              : refuted < proved + Math.min(holdDown, RECENT_EPOCHS) && proved >= oldestEpoch;
+      AlertTrack.Builder judged = track.toBuilder().clearProvedEpoch().clearUnproved();
+      if (proved != 0 && holds) {
+        return judged.setProvedEpoch(proved).build();
+      } else if (isShown) {
+        return judged.setUnproved(TOO_BRIEF).build();
+      } else if (refuted != 0) {
+        return judged.setUnproved(NOT_SPREAD).build();
+      }
+      return judged.setUnproved(canBeProved(target, query) ? INCOMPLETE : NO_QUERY).build();
+    }
+
+    private boolean canBeProved(Target target, Query query) {
+      boolean v6 = target.prefix().v6();
+      return Listing.isHost(target.prefix())
+          || SpreadFloods.boundsItsOwnHosts(query, target.prefix())
+          || forHosts.stream()
+              .filter(StoredQuery::isStanding)
+              .map(other -> other.newest().query())
+              .anyMatch(
+                  other ->
+                      listsHosts(other, v6)
+                          && other.threshold().byLabel() == null
+                          && Listing.countsPartsOf(other, query));
+    }
+
+    private boolean hasLasted(
+        Target target, Query query, long untilEpoch, LongFunction<@Nullable Finding> findingAt) {
+      long firstEpoch = untilEpoch - rule.getForEpochs() + 1;
+      for (long epoch = untilEpoch - 1; epoch >= firstEpoch; epoch--) {
+        Finding finding = epoch < rule.getFirstEpoch() ? null : findingAt.apply(epoch);
+        if (finding == null || !goesOn(target, query, finding.shown())) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** A steady carpet moves between a range's lengths, so any part of its parent counts. */
+    private static boolean goesOn(Target target, Query query, Set<Target> shown) {
+      Prefix prefix = target.prefix();
+      if (shown.contains(target) || !query.isRange() || Listing.isHost(prefix)) {
+        return shown.contains(target);
+      }
+      Prefix parent = prefix.withLength(Math.max(0, prefix.length() - 1));
+      return shown.stream()
+          .map(Target::prefix)
+          .anyMatch(
+              other -> !Listing.isHost(other) && (other.covers(prefix) || parent.covers(other)));
+    }
+
+    /** Null unless the epoch has an answer. */
+    private @Nullable Finding at(long epoch) {
+      if (!current.containsKey(epoch)) {
+        current.put(epoch, find(epoch));
+      }
+      return current.get(epoch);
+    }
+
+    private @Nullable Finding find(long epoch) {
+      int revision = own.latestRevision(epoch);
+      if (revision < 0) {
+        return null;
+      }
+      Basis basis =
+          own.isComplete(epoch)
+              ? new Basis(
+                  revision,
+                  true,
+                  revisionsOf(forHosts, epoch),
+                  revisionsOf(forNarrowerRoutes, epoch))
+              : new Basis(revision, false, Map.of(), Map.of());
+      Finding known = findings.get(epoch);
+      if (known != null && known.basis().equals(basis)) {
+        return known;
+      }
+      Listing wide = listing(stored, epoch, revision);
+      if (wide == null) {
+        return null;
+      }
+      Finding finding = findingOf(wide, basis);
+      findings.put(epoch, finding);
+      return finding;
+    }
+
+    private Finding findingOf(Listing wide, Basis basis) {
+      Set<Target> shown = new HashSet<>();
+      Set<Target> refuted = new HashSet<>();
+      List<Target> listed = wide.answer().keys().stream().map(wide::targetOf).toList();
+      listed.stream().filter(target -> Listing.isHost(target.prefix())).forEach(shown::add);
+      if (!basis.isComplete() || listed.size() == shown.size()) {
+        return new Finding(basis, shown, refuted);
+      }
+      List<Listing> hosts = overSameReports(wide, forHosts, basis.hosts());
+      List<Listing> narrower = overSameReports(wide, forNarrowerRoutes, basis.narrower());
+      if (narrower.size() == basis.narrower().size()) {
+        shown.addAll(SpreadFloods.in(wide, hosts, narrower));
+        // An answer that has yet to come may be the one that proves it.
+        boolean hasAll = hosts.size() == basis.hosts().size();
+        for (Target target : listed) {
+          boolean v6 = target.prefix().v6();
+          if (hasAll
+              && !shown.contains(target)
+              && (SpreadFloods.boundsItsOwnHosts(wide.query(), target.prefix())
+                  || hosts.stream()
+                      .filter(one -> Double.isFinite(one.unlistedUpper()))
+                      .anyMatch(one -> listsHosts(one.query(), v6)))) {
+            refuted.add(target);
+          }
+        }
+      }
+      return new Finding(basis, shown, refuted);
+    }
+
+    /** By query, of those that count parts of the rule's keys in that epoch. */
+    private Map<Long, Integer> revisionsOf(List<StoredQuery> queries, long epoch) {
+      Query wide = stored.at(epoch).query();
+      return queries.stream()
+          .filter(other -> other.at(epoch).isActiveIn(epoch))
+          .filter(other -> Listing.countsPartsOf(other.at(epoch).query(), wide))
+          .map(StoredQuery::number)
+          .collect(
+              Collectors.toMap(
+                  number -> number, number -> published.latestRevision(number, epoch)));
+    }
+
+    private List<Listing> overSameReports(
+        Listing wide, List<StoredQuery> queries, Map<Long, Integer> revisions) {
+      List<Listing> listings = new ArrayList<>();
+      for (StoredQuery other : queries) {
+        int revision = Objects.requireNonNullElse(revisions.get(other.number()), -1);
+        Listing listing = revision < 0 ? null : listing(other, wide.answer().epoch(), revision);
+        if (listing != null && listing.countsAllOf(wide)) {
+          listings.add(listing);
+        }
+      }
+      return listings;
+    }
+
+    private @Nullable Listing listing(StoredQuery query, long epoch, int revision) {
+      Answer answer = published.answer(query.number(), epoch, revision);
+      return answer == null ? null : new Listing(query.at(epoch).query(), answer);
+    }
+  }
+}

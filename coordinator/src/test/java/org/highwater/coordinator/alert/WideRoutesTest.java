@@ -1,0 +1,247 @@
+package org.highwater.coordinator.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.alert.ModelRoutes.MORTAL;
+import static org.highwater.coordinator.alert.ModelRoutes.ROUTER;
+import static org.highwater.coordinator.alert.ModelRoutes.prefix;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.highwater.coordinator.alert.ModelRoutes.Announcement;
+import org.highwater.core.query.Prefix;
+import org.highwater.state.message.AlertRule;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each way in which a host's flood could drop its /24, beside a real carpet on the next /24. */
+class WideRoutesTest {
+  private static final String VICTIM = "203.0.113.9";
+  private static final String BLOCK = "203.0.113.0/24";
+  private static final String CARPET = "203.0.112.0/24";
+  private static final int LONG = 180;
+  private static final int EVER = 1_000;
+
+  private ModelRoutes model;
+
+  @BeforeEach
+  void start(@TempDir Path directory) throws IOException {
+    model = new ModelRoutes(directory, 1);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    model.close();
+  }
+
+  /** Hosts at 10 Gbit/s, and /24s at 20. Returns the rule for /24s. */
+  private AlertRule addPlainRules(int windowEpochs, int hostsFor) {
+    model.rule(model.query("dst_ip", 10, windowEpochs), hostsFor, LONG);
+    return model.rule(model.query("dst_ip/24", 20, windowEpochs), 1, LONG);
+  }
+
+  private List<Announcement> wideRoutes() {
+    return model.announcements.stream().filter(one -> one.prefix().length() < 32).toList();
+  }
+
+  private void assertOnlyTheCarpetIsDropped(int byEpoch, int throughEpoch) {
+    model.runThrough(throughEpoch);
+    assertThat(wideRoutes()).extracting(Announcement::prefix).containsOnly(prefix(CARPET));
+    assertThat(wideRoutes().getFirst().epoch()).isLessThanOrEqualTo(byEpoch);
+  }
+
+  @Test
+  void aCarpetIsDroppedWithItsFirstAnswerAndAHostsPrefixSaysWhyItIsNot() {
+    AlertRule blocks = addPlainRules(1, 1);
+    model.flood(VICTIM, 80, 0, 2, EVER);
+    model.flood(CARPET, 80, 0, 2, EVER);
+    assertOnlyTheCarpetIsDropped(2, 5);
+    assertThat(model.routes()).contains(prefix(VICTIM));
+    assertThat(model.reasonFor(blocks, BLOCK)).contains("without its hosts");
+  }
+
+  @Test
+  void aHostsFloodThatBeginsInAnOutageDropsNoPrefix() {
+    addPlainRules(1, 1);
+    model.isOutage = epoch -> epoch >= 1 && epoch < 6;
+    model.flood(VICTIM, 80, 0, 1, EVER);
+    model.flood(CARPET, 80, 0, 1, EVER);
+    assertOnlyTheCarpetIsDropped(6, 10);
+  }
+
+  @Test
+  void aFloodTooShortForTheHostsRuleDropsNoPrefixWhileItsWindowHoldsIt() {
+    model.rule(model.query("dst_ip", 10, 1), 3, LONG);
+    addPlainRules(12, 30);
+    model.flood(VICTIM, 160, 0, 0, 2);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    assertOnlyTheCarpetIsDropped(11, 16);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'dst_ip, src_port', 1", "dst_ip WHERE proto = udp, 1", "dst_ip, 3", "dst_ip/28, 1"})
+  void aQueryThatDoesNotBoundTheSameTrafficOfHostsIsNoEvidence(String selection, int window) {
+    model.query(selection, 10, window);
+    AlertRule blocks = model.rule(model.query("dst_ip/24", 20, 1), 1, LONG);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    model.runThrough(5);
+    assertThat(wideRoutes()).isEmpty();
+    assertThat(model.reasonFor(blocks, CARPET)).contains("no query for single addresses");
+  }
+
+  /** So it does not matter whether the host's own route is refused, or has no rule. */
+  @Test
+  void aQueryForHostsIsEvidenceWithoutARule() {
+    model.query("dst_ip", 10, 1);
+    model.rule(model.query("dst_ip/24, src_port", 20, 1), 1, LONG);
+    model.flood(VICTIM, 80, 0, 0, EVER);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    assertOnlyTheCarpetIsDropped(0, 3);
+  }
+
+  @Test
+  void aHostThatItsRuleHasNoRoomForDropsNoPrefix() {
+    addPlainRules(1, 1);
+    model.flood("192.0.2.0/26", 64 * 12, 0, 0, 1);
+    model.flood("192.0.2.64/26", 64 * 12, 0, 1, 2);
+    model.flood(VICTIM, 80, 0, 3, EVER);
+    model.flood(CARPET, 80, 0, 3, EVER);
+    assertOnlyTheCarpetIsDropped(3, 6);
+    assertThat(model.routes()).doesNotContain(prefix(VICTIM));
+  }
+
+  /** Without the router, its four hosts are unlisted, and would pass as a carpet. */
+  @Test
+  void aPrefixIsJudgedOnlyOnceItsAnswerHasTheLateRouter() {
+    addPlainRules(1, 1);
+    model.routerDelayEpochs = 4;
+    model.flood("203.0.113.8/30", 4 * 9, 0, 5, EVER);
+    model.flood("203.0.113.8/30", 4 * 60, ROUTER, 5, EVER);
+    model.flood(CARPET, 80, ROUTER, 5, EVER);
+    assertOnlyTheCarpetIsDropped(9, 12);
+  }
+
+  @Test
+  void aFloodThatEndedInAnOutageDropsNoPrefixThoughItsWindowStillHoldsIt() {
+    addPlainRules(12, 1);
+    model.isOutage = epoch -> epoch >= 1 && epoch < 14;
+    model.flood(VICTIM, 90, 0, 1, 5);
+    model.flood(CARPET, 80, 0, 1, EVER);
+    assertOnlyTheCarpetIsDropped(14, 20);
+  }
+
+  @Test
+  void restartsBetweenTwoFloodsOnAHostInsideARangesPrefixDropNoPrefix() {
+    model.rule(model.query("dst_ip", 10, 1), 2, 1);
+    model.rule(model.query("dst_ip/16..24", 20, 1), 1, LONG);
+    model.isMitigateDown = epoch -> epoch == 5;
+    model.changesLeader = epoch -> epoch == 6;
+    model.flood("203.0.0.0/16", 27, 0, 0, EVER);
+    model.flood(VICTIM, 60, 0, 2, 4);
+    model.flood(VICTIM, 60, 0, 8, 9);
+    model.flood(CARPET, 80, 0, 8, EVER);
+    assertOnlyTheCarpetIsDropped(8, 13);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {9.6, 9.9, 10.1})
+  void aHostWithinEpsilonOfItsThresholdDropsNoPrefix(double gbps) {
+    model.rule(model.query("dst_ip", 10, 1), 1, LONG);
+    model.rule(model.query("dst_ip/24", 10, 1), 1, LONG);
+    model.flood(VICTIM, gbps, 0, 0, EVER);
+    model.flood("203.0.113.20", 0.5, 0, 0, EVER);
+    model.flood(CARPET, 40, 0, 0, EVER);
+    assertOnlyTheCarpetIsDropped(0, 12);
+  }
+
+  @Test
+  void aHostsFloodDoesNotCompleteTheWaitThatASpreadBurstBegan() {
+    model.query("dst_ip", 10, 1);
+    model.rule(model.query("dst_ip/24", 20, 1), 4, LONG);
+    model.flood(BLOCK, 80, 0, 0, 3);
+    model.flood(VICTIM, 80, 0, 3, EVER);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    assertOnlyTheCarpetIsDropped(3, 10);
+  }
+
+  /** At 80 each quarter is at the threshold, and two that are listed alone may not be enough. */
+  @ParameterizedTest
+  @CsvSource({"50, 1, 0", "60, 1, 0", "80, 1, 2", "110, 3, 2", "160, 1, 0", "320, 3, 2"})
+  void aRangeDropsACarpetButNotTheNeighboursOfAHostJustUnderItsThreshold(
+      int gbps, int forEpochs, int firstRouteBy) {
+    model.rule(model.query("dst_ip/16..32", 20, 1), forEpochs, LONG);
+    model.flood(VICTIM, 18.5, 0, 0, EVER);
+    model.flood("203.0.113.20", 3, 0, 0, EVER);
+    model.flood(CARPET, gbps, 0, 0, EVER);
+    model.runThrough(firstRouteBy);
+    assertThat(model.routes()).isNotEmpty();
+    model.runThrough(12);
+    assertThat(wideRoutes()).allMatch(one -> prefix(CARPET).covers(one.prefix()));
+    for (int host = 0; host < 256; host += 4) {
+      Prefix address = prefix("203.0.112." + host);
+      assertThat(model.routes()).anyMatch(route -> route.covers(address));
+    }
+  }
+
+  @Test
+  void aRangesHostIsNotDroppedOnTheRunOfAPrefixAroundIt() {
+    model.rule(model.query("dst_ip/16..32", 20, 1), 3, LONG);
+    model.routerDelayEpochs = 6;
+    model.flood("203.0.0.0/16", 27, 0, 0, EVER);
+    model.flood(VICTIM, 80, 0, 5, 6);
+    model.flood("203.0.113.77", 80, 0, 8, EVER);
+    model.runThrough(10);
+    assertThat(model.routes()).containsExactly(prefix("203.0.113.77"));
+  }
+
+  @Test
+  void aCarpetThatItsOwnRouteDropsDoesNotDropThePrefixAroundIt() {
+    addPlainRules(1, 1);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(VICTIM, 80, 0, 0, EVER);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    model.flood("203.0.0.0/16", 80, 0, 4, EVER);
+    assertOnlyTheCarpetIsDropped(0, 3);
+    model.runThrough(4);
+    assertThat(model.routes()).contains(prefix("203.0.0.0/16"));
+  }
+
+  @Test
+  void aCarpetsRouteLastsItsHoldDownThroughNewLeadersAndAHostsFloodDoesNotProlongIt() {
+    model.query("dst_ip", 10, 1);
+    model.rule(model.query("dst_ip/24", 20, 1), 1, 20);
+    model.changesLeader = epoch -> epoch % 5 == 0;
+    model.flood(BLOCK, 80, 0, 0, 3);
+    model.flood(VICTIM, 80, 0, 1, EVER);
+    model.runThrough(21);
+    assertThat(model.routes()).containsExactly(prefix(BLOCK));
+    assertThat(model.announcements).hasSize(1);
+    model.runThrough(22);
+    assertThat(model.routes()).isEmpty();
+  }
+
+  @Test
+  void aCarpetThatEndedWhileMitigateWasDownGetsNoRouteFromALaterFloodOnAHost() {
+    addPlainRules(1, 1);
+    model.isMitigateDown = epoch -> epoch < 20;
+    model.flood(BLOCK, 80, 0, 0, 3);
+    model.flood(VICTIM, 80, 0, 19, EVER);
+    model.flood(CARPET, 80, 0, 19, EVER);
+    assertOnlyTheCarpetIsDropped(20, 22);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 10", "12, 12"})
+  void aDeadSwitchDelaysACarpetOnlyWhileItsReportIsAwaited(int start, int droppedBy) {
+    addPlainRules(1, 1);
+    model.deathEpoch = 2;
+    model.flood(VICTIM, 80, MORTAL, 0, EVER);
+    model.flood(CARPET, 80, 0, start, EVER);
+    assertOnlyTheCarpetIsDropped(droppedBy, 14);
+  }
+}

@@ -1,0 +1,51 @@
+# Evidence for routes wider than a host
+
+## The problem
+
+A flood on one host also lists every prefix around it. Five fixes had [made the prefix's alert wait](safe-route-rules.md#one-rule-for-waiting) until the host's could have fired, and had `mitigate` compare the two alerts' starts.
+Ten ways to drop a /24 for one host remained, from [A-3403](bugs/A-3403-short-flood-in-a-window.md) to [K-3007](bugs/K-3007-four-more-ways-to-a-prefix.md). In each, the host's *alert* was absent, late, refused or forgotten, while the *answers* showed plainly what had happened.
+The absence of an alert was taken as evidence, and a real carpet [paid for the waits](bugs/K-3045-late-route-for-a-carpet.md).
+
+## The rule
+
+A prefix is dropped without approval only if
+
+    its lower bound - its listed hosts' upper bounds - the most that one unlisted host can have > its threshold
+
+by answers over the same reports, which lack no awaited switch. `SpreadFloods` does the arithmetic, and `RouteEvidence` chooses the answers and keeps the verdict in the alert's track. `RevisionFollower` already owned the question of who is awaited, and still does.
+`RouteWaits`, the runs that `RangeRuns` kept for routes, the holding back of one rule's answers for another's, and the leases that explained each other are gone. `mitigate` has no memory of other alerts now, and drops a prefix only if its lease names the epoch that proved it.
+
+## Choices within it
+
+The options that lost were reasoned, and not built.
+
+| question | chosen | what lost, and why |
+| --- | --- | --- |
+| When does the alert fire? | As for any destination. Its route awaits approval until the evidence comes, often milliseconds later | Holding it until the hosts' answer is in needs a timer for an answer that never comes |
+| Which query for hosts? | Any of the owner's with the same filter, measure and window, whose key has no part that the prefix's lacks | With a port in the hosts' key, one host can have any number of unlisted keys. Adding up a shorter window's answers would give one window's slack for each epoch |
+| What does `--for` count? | Epochs with evidence | With listings, a host completes what a burst began |
+| How long does a proof last? | It begins a route for a minute. It keeps one until the key has been listed and refuted a hold-down later | For the alert's life, a host's flood keeps its neighbours dropped. Only while the evidence lasts, a route that hides its attack would end at once |
+| A carpet on one /24, and a rule for /16s | A narrower prefix that is proved, and has a rule at that destination, is discounted like a host | The bare rule drops the /16, which the old design did not. Discounting every listed /24 leaves a /16 undropped when all its /24s are just over their threshold, and none is proved |
+
+## Ranges
+
+Our first guess was that the rule serves a range as it stands. It does not. A range lists a prefix only if neither half passes, so a listed prefix has at most 2(1 + ε) thresholds, and an unlisted host may have (1 + ε). Almost no key passes, however large the carpet.
+A tighter bound on the largest host would not help, since an even carpet's keys can all lie within ε of the threshold.
+
+So neighbouring keys pass together: what they drop must pass the threshold without one unlisted host. To keep a host's prefix from borrowing a carpet's traffic, neighbours differ by at most one in length, and fill at least half of each prefix on the way up.
+Exact tiling would be simpler, but at the margin only half of a carpet's keys are listed. A range's longest prefixes are not cut up, and are judged one by one.
+
+What remains: a prefix that passes the threshold with one unlisted host and its neighbours, and lies right beside a carpet that is as dense, is taken for a part of it. The range's answer cannot tell the two apart.
+And at four thresholds, two quarters that are listed alone may not pass. In `WideRoutesTest` that carpet is not dropped with its first answer, and is by its third.
+
+## Cost
+
+- A carpet must pass the prefix's threshold by one host's threshold, and by the bounds' widths. Below that, or without a query for hosts, a person decides.
+- A prefix's route waits for a late router's revision, and for 40 s after a switch dies, or 100 s beside flow exports. Hosts' routes do not.
+- A query for hosts with thresholds by label bounds no unlisted host, since its answer does not state their thresholds.
+- A carpet's route gains the old wait, of 5 s to several windows.
+
+## Tests
+
+`WideRoutesTest` has each known case, most of them beside a carpet that must be dropped in time. `RandomFloodsTest` plays random floods, rules, windows, late routers, deaths, outages and restarts through the real state and outboxes, and holds every route to the true traffic.
+It passed 400 seeds, and CI plays 40. Its answers are made up, with random errors inside their bounds.
