@@ -40,6 +40,8 @@ A late router's figure is 20 to 90 s old. When the other switches' total falls, 
 | Excuse every key that has doubled | Not built. Any customer that starts up within 30 s of a reroute would be raised |
 | Both: the key has doubled, and listed keys explain the fall. If the router is gone, doubling is enough | Chosen. The second flood fires with its first answer, whether the router is healthy, silent or killed. A steady key is held until the router is out of service |
 
+That choice fired for a bystander beside a healthy router, whose next revision would have told. The excuse now holds only once the router's report is [no longer awaited](bugs/K-3002-share-fires-for-a-bystander.md), which also changes the first row below.
+
 ## Which of the limits are real
 
 The author left four wrong actions as limits, saying that no evidence could settle them. A tester looked for two histories of each that the cluster sees alike, and that need opposite actions.

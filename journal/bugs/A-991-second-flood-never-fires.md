@@ -1,6 +1,6 @@
 # A-991. A flood that followed a larger one never fired
 
-**Fixed.** It fires with its first answer.
+**Fixed.** It fired with its first answer, and since [K-3002](K-3002-share-fires-for-a-bystander.md) fires once the router has reported or is no longer awaited.
 
 ## How it showed
 

@@ -586,6 +586,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3007b](K-3007b-host-completes-the-wait.md). A host's flood completed the wait that a spread burst had begun
 - [K-3045](K-3045-late-route-for-a-carpet.md). A carpet's route could come very late
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
+- [K-3002](K-3002-share-fires-for-a-bystander.md). An alert on a share fired for a bystander as traffic moved to a late router
 - [A-883](A-883-needless-refusal-of-edits.md). Some edits under another owner's route rule got a needless 409
 - [A-991](A-991-second-flood-never-fires.md). A flood that followed a larger one never fired
 - [A-992](A-992-reroute-to-a-dying-router.md). A router that died just after a reroute raised a bystander

@@ -60,7 +60,7 @@ final class RevisionFollower
     SwitchRoster roster();
   }
 
-  private record Revision(long epoch, int number) {}
+  private record Revision(long epoch, int number, boolean isComplete) {}
 
   private final AlertRule rule;
   private final AlertTracker tracker;
@@ -255,7 +255,8 @@ final class RevisionFollower
     return answer.total() == null
         || proofs
             .computeIfAbsent(
-                new Revision(answer.epoch(), answer.revision()), unread -> proofBy(answer))
+                new Revision(answer.epoch(), answer.revision(), isComplete(answer.epoch())),
+                unread -> proofBy(answer))
             .test(key);
   }
 

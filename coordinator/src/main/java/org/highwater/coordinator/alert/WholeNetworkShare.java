@@ -42,6 +42,9 @@ final class WholeNetworkShare {
     List<Coverage> coverageOf(long epoch);
 
     @Nullable Answer latest(long epoch);
+
+    /** Whether its latest revision lacks no awaited switch. */
+    boolean isComplete(long epoch);
   }
 
   /** A switch that is still in service has reported within so many epochs, outages apart. */
@@ -173,25 +176,29 @@ final class WholeNetworkShare {
     if (!(moved > 0)) {
       return key -> true;
     }
+    boolean areGone = those(switches, entry -> entry.getState() == State.LATE).isEmpty();
+    if (!areGone && !history.isComplete(answer.epoch())) {
+      // Their reports are owed, and will tell.
+      return key -> hasShareOf(whole + moved, key);
+    }
     return key ->
         hasShareOf(whole + moved, key)
             || risenKeys
-                .computeIfAbsent(last, _ -> provedByRise(switches, last, whole, moved))
+                .computeIfAbsent(last, _ -> provedByRise(areGone, last, whole, moved))
                 .test(key);
   }
 
   /**
-   * A key that has doubled since that answer does not owe its share to the fall alone. For such a
-   * key, the listed keys that have gone are taken to have ended. If the switches are gone, so that
-   * no revision will tell, all of the fall is. It is then also enough that the key doubled in the
-   * minutes before that answer, hidden by the listed keys that have gone.
+   * For an epoch that no revision will settle. A key that has doubled since that answer does not
+   * owe its share to the fall alone. For such a key, the listed keys that have gone are taken to
+   * have ended. If the switches are gone, all of the fall is. It is then also enough that the key
+   * doubled in the minutes before that answer, hidden by the listed keys that have gone.
    */
   private Predicate<ListedKey> provedByRise(
-      DeviceSet switches, Coverage last, double whole, double moved) {
+      boolean areGone, Coverage last, double whole, double moved) {
     Predicate<ListedKey> hasDoubled = hasDoubledSince(last.epoch());
     double rest = Math.max(0, moved - fallOfKeysSince(last));
     Predicate<ListedKey> holdsIfKeysEnded = key -> hasShareOf(whole + rest, key);
-    boolean areGone = those(switches, entry -> entry.getState() == State.LATE).isEmpty();
     return areGone
         ? hasDoubled.or(holdsIfKeysEnded.and(hasDoubledSince(own.epoch() - LOOK_BACK_EPOCHS)))
         : hasDoubled.and(holdsIfKeysEnded);

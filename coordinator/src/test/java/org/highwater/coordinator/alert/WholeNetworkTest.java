@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Port 53 enters at switch 0. Of the other 430 bytes an epoch, switch 1 has 400. */
 class WholeNetworkTest {
@@ -128,16 +129,56 @@ class WholeNetworkTest {
             });
   }
 
+  /** Until the router reports, this looks just like the next test. */
   @ParameterizedTest
-  @ValueSource(strings = {"healthy", "silent", "killed"})
-  void aFloodThatFollowsALargerOneFiresAtOnceWhateverBecomesOfASmallRouter(String router) {
+  @CsvSource({"healthy, 35, 35", "silent, 50, 31", "killed, 32, 32"})
+  void aFloodThatFollowsALargerOneFiresOnceTheRouterHasReportedOrIsNoLongerAwaited(
+      String router, int byEpoch, int firingEpoch) {
     ModelNetwork network = withASecondFlood(80);
-    reportWithALateRouter(network, router.equals("healthy") ? 31 : 29);
+    boolean isHealthy = router.equals("healthy");
+    reportWithALateRouter(network, isHealthy ? byEpoch : 29);
     if (router.equals("killed")) {
       network.kill(1);
     }
-    network.report(router.equals("healthy") ? 32 : 30, 32, WITHOUT_BUSIEST);
-    assertThat(network.news()).contains("31 53 firing");
+    network.report(isHealthy ? byEpoch + 1 : 30, byEpoch, WITHOUT_BUSIEST);
+    assertThat(network.news()).contains(firingEpoch + " 53 firing");
+  }
+
+  /** A flood of 10,000 moves to the router in epoch 30. Port 53 never has 30% of the network. */
+  private static ModelNetwork withACustomerBesideAMovingFlood(int startOfCustomer) {
+    return new ModelNetwork(
+        "30%",
+        (device, epoch) ->
+            switch (device) {
+              case 0 -> Map.of(53, epoch >= startOfCustomer ? 1_500L : 0);
+              case 1 -> Map.of(BACKGROUND, 50L, 80, epoch >= 30 ? 10_000L : 0);
+              case 2 -> Map.of(80, epoch >= 20 && epoch < 30 ? 10_000L : 0);
+              default -> Map.of(BACKGROUND, 1_000L);
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 31, 33})
+  void aKeyThatDoublesAsAFloodMovesToALateRouterIsNotRaised(int start) {
+    ModelNetwork network = withACustomerBesideAMovingFlood(start);
+    reportWithALateRouter(network, 60);
+    assertThat(network.news()).containsExactly("20 80 firing");
+  }
+
+  /**
+   * The cluster sees what it sees in {@link
+   * #aFloodThatWasHiddenByALargerOneFiresOnceTheRouterIsGone}.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "K-3002: the router never reports the flood that moved to it",
+      withExceptions = AssertionError.class)
+  void aCustomerThatStartedUnderAFloodIsNotRaisedWhenThatMovesToARouterWhichFails() {
+    ModelNetwork network = withACustomerBesideAMovingFlood(25);
+    reportWithALateRouter(network, 29);
+    network.kill(1);
+    network.report(30, 38, WITHOUT_BUSIEST);
+    assertThat(network.news()).noneMatch(alert -> alert.contains(" 53 "));
   }
 
   @Test
