@@ -82,6 +82,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [What a merge costs, and what lowered it](merge-cost.md)
 - [Copying only what a switch cannot send again](lazy-spare-copies.md)
 - [When an epoch is finished](finished-epochs.md)
+- [Reports are owed until an answer has them](owed-reports.md)
 - [Cold aggregators](cold-aggregators.md)
 - [What grew with the fleet](twenty-thousand-switches.md)
 - [Sliding windows](sliding-windows.md)

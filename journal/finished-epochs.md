@@ -5,6 +5,8 @@
 Reports that still existed were lost in five ways: [R-103](bugs/R-103-backlog-outlasts-the-window.md), [R-104](bugs/R-104-aggregators-away.md), [L-110](bugs/L-110-revisions-wait-too-long.md), [PF-303](bugs/PF-303-switch-skips-by-its-clock.md) and half of K-55.
 Each coordinator guessed from its own counts of epochs how long to keep reports, each switch guessed by its clock what to skip, and the log added a margin of 61 s of its own.
 
+[A later entry](owed-reports.md) replaced the guesses about who still owes a report.
+
 ## The design
 
 The log's `finalizedBelowEpoch` is the one fact. Coordinators drop by it, and tell it to switches, which drop and skip by it. `UnfinishedEpochs` at the leader advances it, from a stopwatch that runs only while the cluster takes reports, and from claims: evidence that a report still waits. [merge.md](../docs/merge.md#revisions) has the rules.

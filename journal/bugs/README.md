@@ -669,3 +669,21 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [SC-2](SC-2-a-hundred-thousand-switches-miss-the-deadline.md). 100,000 switches miss the deadline
 - [K-2021](K-2021-large-epochs-do-not-wait-for-copies.md). With an aggregator away, a second failure could lose a report that a revision needed
 - [K-3051](K-3051-the-campaign-checked-no-window.md). The campaign's run of windows checked nothing
+
+## Backlogs, found at `eb42b7bc` and since
+
+- [F-3501](F-3501-resends-fill-the-pool.md). Resent epochs filled the pool, and current answers lacked healthy switches
+- [F-3502](F-3502-cut-beside-a-dead-switch.md). One cut of 27 s lost a busy switch's epochs while another switch was dead
+- [F-3503](F-3503-full-disk-loses-reports.md). A full disk at the coordinators lost reports
+- [F-3504](F-3504-long-outage-loses-reports.md). An outage of three minutes lost most of its reports
+- [F-3505](F-3505-returned-coordinator-gets-no-switches.md). A coordinator that returned never got its switches back
+- [R-3101](R-3101-second-cut.md). A second short cut, or a pause, lost the backlog of the first
+- [R-3102](R-3102-cut-with-exports.md). One cut of under 30 s lost epochs of routers that export flows
+- [R-3103](R-3103-site-flickers.md). A site that was back for a second lost the earlier part of its cut
+- [R-3104](R-3104-site-cut-with-exports.md). A site's cut lost the minute before it, for routers that export flows
+- [L-3705](L-3705-slow-voters-drop-reports.md). While most voters' clocks were over 30 s slow, every report was acknowledged and dropped
+- [L-3706](L-3706-suspended-voters-drop-reports.md). After a suspension, coordinators acknowledged reports and dropped them
+- [L-3702](L-3702-outage-outlasts-the-retention.md). An outage that was longer than the retention lost waiting reports
+- [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s
+- [PF-4101](PF-4101-dead-switch-beside-a-dead-coordinator.md). A switch that died while a coordinator was down stopped every series for ten minutes
+- [PF-4102](PF-4102-cancelled-windows-fill-the-heap.md). While epochs stayed open, cancelled windows filled the heap

@@ -636,12 +636,27 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       status.setMonotonicMs(clock.monotonicMs());
     }
     return plan.askForLists(status)
+        .setUnsealedEpoch(overdueUnsealedEpoch(now))
         .setIncarnation(incarnation)
         .setPlanVersion(plan.get().version())
         .setPlanBaseVersion(plan.get().baseVersion())
         .setUnixMs(now)
         .setIsSlow(clusterClock.isSlow())
         .setBehindMs(Math.max(0, behindMs));
+  }
+
+  /**
+   * The epoch that it has yet to seal is kept open for it, but only for a while. A switch that is
+   * too slow for its traffic must skip epochs at last, or it would fall ever further behind.
+   *
+   * @return 0 if that epoch can still be on time, or is no longer claimed
+   */
+  private long overdueUnsealedEpoch(long now) {
+    long unsealed = heldSeals.isEmpty() ? epoch : heldSeals.firstKey();
+    long lateMs = now - Epochs.closeMs(unsealed);
+    long longestMs =
+        source.holding().longestWaitMs() + Epochs.LONGEST_CUT_MS + Epochs.LATE_REPORT_MS;
+    return lateMs >= Epochs.DEADLINE_MS && lateMs <= longestMs ? unsealed : 0;
   }
 
   /** Tells what this switch runs. */

@@ -14,14 +14,20 @@ import java.util.stream.IntStream;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.EpochMasks;
+import org.highwater.wire.codec.EpochNeeds;
+import org.highwater.wire.codec.EpochNeeds.Need;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
+import org.highwater.wire.message.SwitchStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A switch's frames, kept until no revision can need them. Measuring never reads it. Once they take
  * half of its memory, the oldest move to the {@link Spool}.
+ *
+ * <p>A report is delivered only when an answer has it, and an acknowledgement only paces the
+ * sender. A frame that can be on time is sent unasked. Of the others the home says which it needs,
+ * and it may ask for any of them again.
  *
  * <p>The memory fills only if the disk is full, broken or slower than the uplink. Whole epochs are
  * then given up: first those that the coordinators have, and then the oldest.
@@ -50,10 +56,14 @@ final class SendBuffer {
     /** Whether an earlier home was sent all of it. */
     private boolean wasSentWhole;
 
-    /** As the home last said: an answer has this switch, and the view holds it whole. */
+    /** Whether it is of only part of its epoch, and so can be in no answer. */
+    private boolean partial;
+
+    /** As a home last said, an answer has it. */
     private boolean answered;
 
-    private boolean heldWhole;
+    /** As the present home last said; null if that only stores, or has yet to say. */
+    private @Nullable Need need;
 
     Held(long epoch) {
       this.epoch = epoch;
@@ -64,17 +74,29 @@ final class SendBuffer {
       return Math.min(frames.size(), sent.nextClearBit(0));
     }
 
-    private boolean isDelivered() {
-      return heldWhole || acknowledged.cardinality() == frames.size();
+    private boolean isAllAcknowledged() {
+      return acknowledged.cardinality() == frames.size();
     }
 
-    private boolean isWanted() {
-      return !heldWhole && nextUnsent() < frames.size();
+    /** Whether the coordinators have asked for it, or would if they had room. */
+    private boolean isLacked() {
+      return switch (need) {
+        case null -> !answered && !isAllAcknowledged();
+        case LATER -> !answered;
+        case WANTED, WANTED_AGAIN -> true;
+        case HELD, ANSWERED, FINISHED -> false;
+      };
+    }
+
+    private boolean isWanted(long firstTimelyEpoch) {
+      return nextUnsent() < frames.size()
+          && isLacked()
+          && (need != Need.LATER || epoch >= firstTimelyEpoch);
     }
 
     private long unsentBytes() {
       long sum = 0;
-      for (int i = nextUnsent(); !heldWhole && i < frames.size(); i = sent.nextClearBit(i + 1)) {
+      for (int i = nextUnsent(); i < frames.size(); i = sent.nextClearBit(i + 1)) {
         sum += frames.get(i).length;
       }
       return sum;
@@ -93,8 +115,7 @@ final class SendBuffer {
 
   private static final Comparator<Held> LEAST_NEEDED_FIRST =
       Comparator.comparing((Held held) -> !held.answered)
-          .thenComparing(held -> !held.heldWhole)
-          .thenComparing(held -> !(held.sealed && held.isDelivered()))
+          .thenComparing(held -> !held.sealed || held.isLacked())
           .thenComparingLong(held -> held.epoch);
 
   private final NavigableMap<Long, Held> epochs = new TreeMap<>();
@@ -155,6 +176,14 @@ final class SendBuffer {
     spill();
   }
 
+  /** Call it after the epoch's last frame was added, if that is a partial seal. */
+  void markPartial(long epoch) {
+    Held held = epochs.get(epoch);
+    if (held != null) {
+      held.partial = true;
+    }
+  }
+
   private void spill() {
     if (!store.isWriting() && setAside + store.memoryBytes() > SPILL_ABOVE_BYTES) {
       spilledMs = clock.monotonicMs();
@@ -180,7 +209,7 @@ final class SendBuffer {
     epochs.remove(victim.epoch);
     store.release(victim.frames);
     droppedEpoch = victim.sealed ? droppedEpoch : victim.epoch;
-    boolean delivered = victim.sealed && (victim.answered || victim.isDelivered());
+    boolean delivered = victim.sealed && (victim.answered || !victim.isLacked());
     events.count("epochs_dropped_from_send_buffer", delivered ? 0 : 1);
   }
 
@@ -215,27 +244,29 @@ final class SendBuffer {
   }
 
   /**
-   * An epoch with a frame to send: first those that can still be on time, then those that had
+   * A wanted epoch with a frame to send: first those that can still be on time, then those that had
    * arrived once, whose revision is due sooner than a backlog's, and last those that only another
    * switch's revision needs. Of those that had arrived, the last 30 s go first, since the older
    * ones were a backlog themselves. Null if none has.
    */
   @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
-    Held next = firstUnsent(epochs.tailMap(firstTimelyEpoch, true), held -> !held.answered);
+    Predicate<Held> wanted = held -> held.isWanted(firstTimelyEpoch);
+    Predicate<Held> unanswered = wanted.and(held -> !held.answered);
+    Held next = first(epochs.tailMap(firstTimelyEpoch, true), unanswered);
     if (next == null && !timelyOnly) {
-      Predicate<Held> hadArrived = held -> !held.answered && held.wasSentWhole;
+      Predicate<Held> hadArrived = unanswered.and(held -> held.wasSentWhole);
       long firstRecent = firstTimelyEpoch - Epochs.LATE_REPORT_MS / Epochs.LENGTH_MS;
-      next = firstUnsent(epochs.tailMap(firstRecent, true), hadArrived);
-      next = next == null ? firstUnsent(epochs, hadArrived) : next;
-      next = next == null ? firstUnsent(epochs, held -> !held.answered) : next;
-      next = next == null ? firstUnsent(epochs, _ -> true) : next;
+      next = first(epochs.tailMap(firstRecent, true), hadArrived);
+      next = next == null ? first(epochs, hadArrived) : next;
+      next = next == null ? first(epochs, unanswered) : next;
+      next = next == null ? first(epochs, wanted) : next;
     }
     return next;
   }
 
-  private static @Nullable Held firstUnsent(Map<Long, Held> some, Predicate<Held> isDue) {
+  private static @Nullable Held first(Map<Long, Held> some, Predicate<Held> isDue) {
     for (Held held : some.values()) {
-      if (held.isWanted() && isDue.test(held)) {
+      if (isDue.test(held)) {
         return held;
       }
     }
@@ -248,22 +279,29 @@ final class SendBuffer {
     return held == null ? 0 : held.bytes;
   }
 
-  long unsentBytes(long firstEpoch) {
+  /** Of the wanted epochs from the first to the last. */
+  long unsentBytes(long firstEpoch, long lastEpoch, long firstTimelyEpoch) {
     long sum = 0;
-    for (Held held : epochs.values()) {
-      sum += held.epoch >= firstEpoch ? held.unsentBytes() : 0;
+    for (Held held : epochs.subMap(firstEpoch, true, lastEpoch, true).values()) {
+      sum += held.isWanted(firstTimelyEpoch) ? held.unsentBytes() : 0;
     }
     return sum;
   }
 
-  /** The oldest sealed epoch before that one which no coordinator is known to have; 0 if none. */
-  long oldestUndeliveredBefore(long epoch) {
-    for (Held held : epochs.headMap(epoch).values()) {
-      if (held.sealed && !held.isDelivered()) {
-        return held.epoch;
+  /** Tells what it still owes of the epochs before that one. */
+  void describeDebts(long firstTimelyEpoch, SwitchStatus.Builder status) {
+    for (Held held : epochs.headMap(firstTimelyEpoch, false).descendingMap().values()) {
+      if (held.sealed && !held.partial && held.isLacked()) {
+        status.setOldestUndeliveredEpoch(held.epoch);
+      }
+      if (held.sealed && !held.partial && !held.answered) {
+        status.setOldestUnansweredEpoch(held.epoch);
       }
     }
-    return 0;
+  }
+
+  int largestEpochBytes() {
+    return epochs.values().stream().mapToInt(held -> held.bytes).max().orElse(0);
   }
 
   long bytesLackedBy(Downstream probeAnswer, long firstEpoch) {
@@ -271,7 +309,7 @@ final class SendBuffer {
     for (Held held : epochs.tailMap(firstEpoch, true).values()) {
       BitSet unneeded = held.unneededBy(probeAnswer);
       for (int i = unneeded.nextClearBit(0);
-          !held.heldWhole && i < held.frames.size();
+          !held.answered && i < held.frames.size();
           i = unneeded.nextClearBit(i + 1)) {
         sum += held.frames.get(i).length;
       }
@@ -281,64 +319,87 @@ final class SendBuffer {
 
   /** Starts again with a new home, which is to be sent exactly what it lacks. */
   void restart(Downstream probeAnswer) {
-    epochs.values().forEach(held -> held.heldWhole = false);
-    dropFinalized(probeAnswer);
+    epochs.values().forEach(held -> held.need = null);
+    noteNeeds(probeAnswer);
     for (Held held : epochs.values()) {
-      BitSet unneeded = held.unneededBy(probeAnswer);
-      held.wasSentWhole |= held.sealed && held.nextUnsent() == held.frames.size();
-      held.sent.andNot(unneeded);
-      events.count("frames_resent", held.heldWhole ? 0 : held.sent.cardinality());
-      held.sent.clear();
-      held.sent.or(unneeded);
-      held.acknowledged.clear();
-      held.acknowledged.or(unneeded);
+      sendAllBut(held, held.unneededBy(probeAnswer));
     }
   }
 
+  private void sendAllBut(Held held, BitSet unneeded) {
+    held.wasSentWhole |= held.sealed && held.nextUnsent() == held.frames.size();
+    held.acknowledged.clear();
+    held.acknowledged.or(unneeded);
+    held.sent.andNot(unneeded);
+    events.count("frames_resent", held.isLacked() ? held.sent.cardinality() : 0);
+    held.sent.clear();
+    held.sent.or(unneeded);
+  }
+
   /**
-   * Whether that coordinator has every frame that has been sent, of the epochs that it needs. It
-   * may lack one of the open epoch, since a busy switch nearly always has a frame on its way, or
-   * all of a small one, which is not copied.
+   * Whether that coordinator has every frame that has been sent, of the epochs that are in no
+   * answer. It may lack one of the open epoch, since a busy switch nearly always has a frame on its
+   * way, or all of a small one, which is not copied.
    */
   boolean isAllHeldBy(Downstream probeAnswer) {
+    EpochNeeds needs = new EpochNeeds(probeAnswer);
     for (Held held : epochs.values()) {
       BitSet lacking = (BitSet) held.sent.clone();
       lacking.andNot(held.unneededBy(probeAnswer));
       boolean isFew =
           !held.sealed
               && (lacking.cardinality() == 1 || held.bytes <= Budgets.UNACKNOWLEDGED_BYTES);
+      boolean isFinished = held.sealed && needs.of(held.epoch) == Need.FINISHED;
       if (!lacking.isEmpty()
           && !isFew
-          && !isFinalized(held, probeAnswer)
-          && !(held.answered && held.heldWhole)) {
+          && !isFinished
+          && !held.answered
+          && held.need != Need.LATER) {
         return false;
       }
     }
     return true;
   }
 
-  /** Lets go of the epochs that a coordinator says are finalized, and notes the others' state. */
-  void dropFinalized(Downstream downstream) {
+  /**
+   * Takes a message of the home, after its acknowledgements. If the home has acknowledged every
+   * frame of an epoch and still wants it, it has dropped some, and those are sent again.
+   */
+  void hear(Downstream downstream) {
+    noteNeeds(downstream);
+    if (downstream.getNeedsCount() > 0) {
+      for (Held held : epochs.values()) {
+        if (held.need != null
+            && held.need.asksForFrames()
+            && held.sealed
+            && held.isAllAcknowledged()) {
+          sendAllBut(held, held.unneededBy(downstream));
+        }
+      }
+    }
+  }
+
+  /** Lets go of the finished epochs. One that is still open stays, whatever a coordinator says. */
+  private void noteNeeds(Downstream downstream) {
     if (downstream.getWindowStart() <= 0) {
       return;
     }
+    EpochNeeds needs = new EpochNeeds(downstream);
     for (Iterator<Held> all = epochs.values().iterator(); all.hasNext(); ) {
       Held held = all.next();
-      if (isFinalized(held, downstream)) {
+      Need need = needs.of(held.epoch);
+      if (held.sealed && need == Need.FINISHED) {
         store.release(held.frames);
         all.remove();
+      } else if (downstream.getNeedsCount() > 0 && !held.sealed) {
+        held.need = need == Need.LATER ? need : null;
+      } else if (downstream.getNeedsCount() > 0) {
+        held.need = need;
+        held.answered =
+            need == Need.ANSWERED
+                || need == Need.WANTED_AGAIN
+                || (need == Need.LATER && held.answered);
       }
-      held.answered = isIn(downstream.getAnswered(), held, downstream);
-      held.heldWhole = isIn(downstream.getHeldWhole(), held, downstream);
     }
-  }
-
-  private static boolean isFinalized(Held held, Downstream downstream) {
-    return (held.sealed && held.epoch < downstream.getWindowStart())
-        || isIn(downstream.getFinalized(), held, downstream);
-  }
-
-  private static boolean isIn(long mask, Held held, Downstream downstream) {
-    return held.sealed && EpochMasks.contains(mask, held.epoch, downstream);
   }
 }

@@ -12,6 +12,7 @@ import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.message.CreditRequest;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,20 +127,20 @@ final class Sender {
 
   long timelyBytes() {
     int restBytes = unfinished == null ? 0 : unfinished.frame.length - unfinished.sentBytes;
-    return buffer.unsentBytes(firstTimelyEpoch()) + restBytes;
+    long firstTimely = firstTimelyEpoch();
+    return buffer.unsentBytes(firstTimely, Long.MAX_VALUE, firstTimely) + restBytes;
   }
 
   long lateBytes() {
-    return buffer.unsentBytes(Long.MIN_VALUE) - buffer.unsentBytes(firstTimelyEpoch());
+    long firstTimely = firstTimelyEpoch();
+    return buffer.unsentBytes(Long.MIN_VALUE, firstTimely - 1, firstTimely);
   }
 
-  long oldestUndeliveredEpoch() {
-    return buffer.oldestUndeliveredBefore(firstTimelyEpoch());
-  }
-
-  /** What it still needs credit for. */
-  long uncreditedBytes() {
-    return lateBytes() == 0 ? 0 : Math.max(0, lateBytes() - backfillCredit);
+  /** Tells what it still owes, and what it needs credit for. */
+  SwitchStatus.Builder describeBacklog(SwitchStatus.Builder status) {
+    buffer.describeDebts(firstTimelyEpoch(), status);
+    long lateBytes = lateBytes();
+    return status.setBackfillBytes(lateBytes == 0 ? 0 : Math.max(0, lateBytes - backfillCredit));
   }
 
   private long firstTimelyEpoch() {
@@ -284,7 +285,7 @@ final class Sender {
   }
 
   private long unsentBytesOf(long epoch) {
-    return buffer.unsentBytes(epoch) - buffer.unsentBytes(epoch + 1);
+    return buffer.unsentBytes(epoch, epoch, firstTimelyEpoch());
   }
 
   /** At best: one window of the pacer at once, and another after each window's time. */
@@ -392,9 +393,6 @@ final class Sender {
     }
     // If it ever counts a frame twice, that must not acknowledge each later one before its time.
     home.framesSent = Math.max(home.framesSent, downstream.getAcknowledged());
-    buffer.dropFinalized(downstream);
-    if (downstream.getSendAgain()) {
-      restart(downstream);
-    }
+    buffer.hear(downstream);
   }
 }

@@ -174,6 +174,9 @@ public final class Uplink implements Connection.Listener {
     if (sealed) {
       noteSeal();
     }
+    if (sealed && epoch == incompleteEpoch) {
+      buffer.markPartial(epoch);
+    }
     sendFrames(clock.monotonicMs());
   }
 
@@ -503,13 +506,12 @@ public final class Uplink implements Connection.Listener {
   }
 
   private SwitchStatus.Builder statusFor(Route route) {
-    return owner
-        .status()
+    return sender
+        .describeBacklog(owner.status())
         .setHome(route == home)
         .setReturning(returned)
         .setIncompleteEpoch(incompleteEpoch)
-        .setOldestUndeliveredEpoch(sender.oldestUndeliveredEpoch())
-        .setBackfillBytes(sender.uncreditedBytes());
+        .setEpochBytes(route == home ? buffer.largestEpochBytes() : 0);
   }
 
   private void sendStatus(Route route, boolean probe, long now) {

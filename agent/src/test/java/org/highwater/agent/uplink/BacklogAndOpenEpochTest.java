@@ -63,7 +63,7 @@ class BacklogAndOpenEpochTest {
         long lateBytes = sender.lateBytes();
         sender.sendTo(home, nowMs);
         lateBytesSent += lateBytes - sender.lateBytes();
-        if (buffer.unsentBytes(open - 1) > buffer.unsentBytes(open)) {
+        if (buffer.unsentBytes(open - 1, open - 1, open - 1) > 0) {
           latestSealMs = Math.max(latestSealMs, nowMs - Epochs.startMs(open));
         }
       }

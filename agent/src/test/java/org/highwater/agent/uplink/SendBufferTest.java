@@ -21,8 +21,11 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.codec.EpochNeeds;
+import org.highwater.wire.codec.EpochNeeds.Need;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
+import org.highwater.wire.message.SwitchStatus;
 
 /** Holds the buffer to a plain list of frames, through sending, overflow and changes of home. */
 class SendBufferTest {
@@ -60,6 +63,9 @@ class SendBufferTest {
     int nextSequence;
     boolean openEpochDropped;
     long epochsLost;
+
+    /** The home has said that it lacks the earlier epochs. */
+    long wantedBelow;
 
     final Queue<Runnable> diskTasks = new ArrayDeque<>();
     final boolean hasSpool;
@@ -101,7 +107,7 @@ class SendBufferTest {
     void dropAnEpoch() {
       Set<Long> undelivered = new HashSet<>(Set.of(openEpoch));
       model.stream()
-          .filter(each -> !each.acknowledged)
+          .filter(each -> !each.acknowledged || each.epoch < wantedBelow)
           .forEach(each -> undelivered.add(each.epoch));
       long victim =
           model.stream()
@@ -151,12 +157,33 @@ class SendBufferTest {
     /** An epoch that is still open stays, whatever a coordinator says. */
     Downstream.Builder finalizeSome() {
       long windowStart = Math.max(1, openEpoch - random.nextInt(40));
+      wantedBelow = openEpoch;
       long bits = random.longs(3).reduce(-1, (a, b) -> a & b);
       model.removeIf(
           each ->
               each.epoch < openEpoch
                   && (each.epoch < windowStart || (bits >>> (each.epoch - windowStart) & 1) != 0));
-      return Downstream.newBuilder().setWindowStart(windowStart).setFinalized(bits);
+      Downstream.Builder message = Downstream.newBuilder().setWindowStart(windowStart);
+      EpochNeeds.Writer needs = new EpochNeeds.Writer(message);
+      for (long epoch = windowStart; epoch <= openEpoch; epoch++) {
+        boolean isFinished = (bits >>> (epoch - windowStart) & 1) != 0;
+        needs.add(epoch, isFinished ? Need.FINISHED : Need.WANTED);
+      }
+      return message;
+    }
+
+    /** The home has had no room for the epochs that it has acknowledged whole. */
+    void askForEverything() {
+      Downstream message = finalizeSome().build();
+      for (long epoch : model.stream().mapToLong(each -> each.epoch).distinct().toArray()) {
+        List<Frame> frames = model.stream().filter(each -> each.epoch == epoch).toList();
+        if (epoch < openEpoch && frames.stream().allMatch(each -> each.acknowledged)) {
+          sentWhole.add(epoch);
+          frames.forEach(each -> each.sent = false);
+          frames.forEach(each -> each.acknowledged = false);
+        }
+      }
+      buffer.hear(message);
     }
 
     void changeHome() {
@@ -192,7 +219,7 @@ class SendBufferTest {
 
     void check() {
       for (long first : new long[] {0, openEpoch - 1}) {
-        assertThat(buffer.unsentBytes(first))
+        assertThat(buffer.unsentBytes(first, Long.MAX_VALUE, openEpoch))
             .isEqualTo(bytes(model.stream().filter(each -> !each.sent && each.epoch >= first)));
       }
       assertThat(events.snapshot().getOrDefault("epochs_dropped_from_send_buffer", 0L))
@@ -205,12 +232,12 @@ class SendBufferTest {
   }
 
   @Example
-  void anEpochThatOnlyARevisionNeedsIsSentLastAndOnlyIfNoCoordinatorHasIt() {
+  void anEpochThatOnlyARevisionNeedsIsSentLastAndOnlyIfItIsAskedFor() {
     SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
     for (int offset = 0; offset < 3; offset++) {
       buffer.add(FIRST_EPOCH + offset, PAYLOADS[0], true);
     }
-    buffer.restart(window().setAnswered(0b011).setHeldWhole(0b001).build());
+    buffer.restart(needing(Need.ANSWERED, Need.WANTED_AGAIN, Need.WANTED));
     List<Long> sent = new ArrayList<>();
     for (SendBuffer.Held held; (held = buffer.next(FIRST_EPOCH + 5, false)) != null; ) {
       held.sent.set(0);
@@ -218,8 +245,81 @@ class SendBufferTest {
     }
     assertThat(sent).containsExactly(2L, 1L);
 
-    buffer.dropFinalized(window().setAnswered(0b011).build());
-    assertThat(buffer.unsentBytes(0)).isEqualTo(PAYLOADS[0].length);
+    buffer.hear(needing(Need.WANTED_AGAIN, Need.WANTED_AGAIN, Need.WANTED));
+    assertThat(unsentFrom(0, buffer)).isEqualTo(PAYLOADS[0].length);
+  }
+
+  @Example
+  void aLateReportWaitsUntilItIsAskedForAndIsOwedMeanwhile() {
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
+    buffer.add(FIRST_EPOCH, PAYLOADS[0], true);
+
+    buffer.hear(needing(Need.LATER));
+    assertThat(buffer.next(FIRST_EPOCH + 1, false)).isNull();
+    assertThat(buffer.next(FIRST_EPOCH, true)).as("one that can be on time").isNotNull();
+    assertThat(debtsOf(buffer).getOldestUndeliveredEpoch()).isEqualTo(FIRST_EPOCH);
+
+    buffer.hear(needing(Need.WANTED));
+    assertThat(buffer.next(FIRST_EPOCH + 1, false)).isNotNull();
+  }
+
+  @Example
+  void aReportIsOwedUntilAnAnswerHasItThoughItWasAcknowledgedAndIsHeld() {
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
+    buffer.add(FIRST_EPOCH, PAYLOADS[0], true);
+    SendBuffer.Held held = requireNonNull(buffer.next(FIRST_EPOCH, true));
+    held.sent.set(0);
+    held.acknowledged.set(0);
+
+    buffer.hear(needing(Need.HELD));
+    assertThat(debtsOf(buffer).getOldestUndeliveredEpoch()).isZero();
+    assertThat(debtsOf(buffer).getOldestUnansweredEpoch()).isEqualTo(FIRST_EPOCH);
+
+    buffer.hear(needing(Need.LATER));
+    assertThat(debtsOf(buffer).getOldestUndeliveredEpoch()).isEqualTo(FIRST_EPOCH);
+
+    buffer.hear(needing(Need.ANSWERED));
+    assertThat(debtsOf(buffer)).isEqualTo(SwitchStatus.getDefaultInstance());
+  }
+
+  @Example
+  void aPartialReportIsNotOwed() {
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
+    buffer.add(FIRST_EPOCH, PAYLOADS[0], true);
+    buffer.markPartial(FIRST_EPOCH);
+
+    assertThat(debtsOf(buffer)).isEqualTo(SwitchStatus.getDefaultInstance());
+  }
+
+  @Example
+  void anAnsweredEpochThatNobodyHoldsDoesNotKeepASwitchFromItsUsualHome() {
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
+    buffer.add(FIRST_EPOCH, PAYLOADS[0], true);
+    requireNonNull(buffer.next(FIRST_EPOCH, true)).sent.set(0);
+    assertThat(buffer.isAllHeldBy(needing(Need.WANTED))).isFalse();
+
+    buffer.hear(needing(Need.ANSWERED));
+
+    assertThat(buffer.isAllHeldBy(needing(Need.ANSWERED))).isTrue();
+  }
+
+  private static SwitchStatus debtsOf(SendBuffer buffer) {
+    SwitchStatus.Builder status = SwitchStatus.newBuilder();
+    buffer.describeDebts(FIRST_EPOCH + 5, status);
+    return status.build();
+  }
+
+  private static long unsentFrom(long epoch, SendBuffer buffer) {
+    return buffer.unsentBytes(epoch, Long.MAX_VALUE, FIRST_EPOCH + 5);
+  }
+
+  private static Downstream needing(Need... fromTheFirstEpoch) {
+    Downstream.Builder message = window();
+    EpochNeeds.Writer needs = new EpochNeeds.Writer(message);
+    for (int offset = 0; offset < fromTheFirstEpoch.length; offset++) {
+      needs.add(FIRST_EPOCH + offset, fromTheFirstEpoch[offset]);
+    }
+    return message.build();
   }
 
   @Example
@@ -239,11 +339,11 @@ class SendBufferTest {
     SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
     buffer.add(FIRST_EPOCH, new byte[CAPACITY / 2], true);
     buffer.add(FIRST_EPOCH + 1, new byte[CAPACITY / 2], true);
-    buffer.dropFinalized(window().setAnswered(0b10).build());
+    buffer.hear(needing(Need.WANTED, Need.WANTED_AGAIN));
     buffer.add(FIRST_EPOCH + 2, PAYLOADS[0], true);
 
-    assertThat(buffer.unsentBytes(FIRST_EPOCH + 1)).isEqualTo(PAYLOADS[0].length);
-    assertThat(buffer.unsentBytes(0)).isEqualTo(CAPACITY / 2 + PAYLOADS[0].length);
+    assertThat(unsentFrom(FIRST_EPOCH + 1, buffer)).isEqualTo(PAYLOADS[0].length);
+    assertThat(unsentFrom(0, buffer)).isEqualTo(CAPACITY / 2 + PAYLOADS[0].length);
   }
 
   private static Downstream.Builder window() {
@@ -262,7 +362,7 @@ class SendBufferTest {
       } else if (choice == 98) {
         run.changeHome();
       } else if (choice == 99) {
-        run.buffer.dropFinalized(run.finalizeSome().build());
+        run.askForEverything();
       } else {
         run.add(run.random.nextInt(framesAnEpoch) == 0);
       }

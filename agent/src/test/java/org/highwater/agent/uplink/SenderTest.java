@@ -12,6 +12,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
+import org.highwater.wire.message.SwitchStatus;
 import org.junit.jupiter.api.Test;
 
 class SenderTest implements Connection {
@@ -49,7 +50,8 @@ class SenderTest implements Connection {
       sender.hear(home, Downstream.newBuilder().setBackfillCredit(FRAME_BYTES).build(), nowMs);
     }
 
-    assertThat(sender.uncreditedBytes()).isEqualTo(7 * FRAME_BYTES);
+    assertThat(sender.describeBacklog(SwitchStatus.newBuilder()).getBackfillBytes())
+        .isEqualTo(7 * FRAME_BYTES);
   }
 
   @Test

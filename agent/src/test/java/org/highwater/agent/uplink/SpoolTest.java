@@ -41,7 +41,7 @@ class SpoolTest {
     isStalled = true;
     for (int epoch = 1; epoch < 100; epoch++) {
       add(epoch, FRAMES / 3);
-      buffer.dropFinalized(Downstream.newBuilder().setWindowStart(epoch).build());
+      buffer.hear(Downstream.newBuilder().setWindowStart(epoch).build());
     }
     assertThat(diskTasks).isEmpty();
   }
@@ -54,7 +54,7 @@ class SpoolTest {
 
     assertThat(sendAll(61)).hasSize(60).isSorted();
     assertThat(events.snapshot()).isEmpty();
-    buffer.dropFinalized(Downstream.newBuilder().setWindowStart(61).build());
+    buffer.hear(Downstream.newBuilder().setWindowStart(61).build());
     runDisk();
     assertThat(disk.size).isZero();
     assertThat(buffer.spooledBytes()).isZero();
@@ -64,7 +64,7 @@ class SpoolTest {
   void pagesAreUsedAgainWhileEveryEpochWaitsForAnAbsentSwitch() {
     for (int epoch = 9; epoch < 100; epoch++) {
       add(epoch, FRAMES);
-      buffer.dropFinalized(Downstream.newBuilder().setWindowStart(epoch - 8).build());
+      buffer.hear(Downstream.newBuilder().setWindowStart(epoch - 8).build());
     }
     assertThat(disk.size).isBetween(8 * FRAMES * FRAME_BYTES, 12 * FRAMES * FRAME_BYTES);
   }
@@ -184,7 +184,7 @@ class SpoolTest {
       if (frame != null) {
         assertThat(Arrays.equals(frame, frame(held.epoch * FRAMES + index))).isTrue();
         held.sent.set(index);
-        if (buffer.unsentBytes(held.epoch) == buffer.unsentBytes(held.epoch + 1)) {
+        if (buffer.unsentBytes(held.epoch, held.epoch, held.epoch) == 0) {
           whole.add(held.epoch);
         }
       }

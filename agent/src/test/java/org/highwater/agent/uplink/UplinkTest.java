@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.EpochNeeds;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
@@ -131,7 +132,7 @@ class UplinkTest implements Uplink.Owner {
   void aHomeThatHadNoRoomIsSentExactlyWhatItLacksAgain() {
     runUntil(Epochs.startMs(EPOCH));
     for (int frame = 0; frame < 5; frame++) {
-      enqueue(false);
+      enqueue(frame == 4);
     }
     runUntil(nowMs + 500);
     first.held.set(0, 3);
@@ -139,7 +140,9 @@ class UplinkTest implements Uplink.Owner {
         HeldFrames.newBuilder()
             .setEpoch(EPOCH)
             .setSequences(ByteString.copyFrom(first.held.toByteArray()));
-    first.say(first.state.clone().setSendAgain(true).addHeld(held));
+    Downstream.Builder asking = first.state.clone().setWindowStart(EPOCH).addHeld(held);
+    new EpochNeeds.Writer(asking).add(EPOCH, EpochNeeds.Need.WANTED);
+    first.say(asking);
     runUntil(nowMs + 2_000);
 
     assertThat(first.state.getAcknowledged()).isEqualTo(5 + 2);

@@ -68,6 +68,10 @@ final class DownstreamSchedule {
     return any;
   }
 
+  void onNewsFor(SwitchSession session, long now) {
+    session.dueBy(now + offsetMs(session, SPREAD_MS));
+  }
+
   void answerSoon(SwitchSession session, long now) {
     session.dueBy(now + TimeBudget.ANSWER_MS);
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.publish.Backfill;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
@@ -27,10 +28,11 @@ import org.highwater.wire.message.HeldFrames;
 import org.highwater.wire.message.SamplingLevel;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a coordinator tells its switches: plans, tuning, acknowledgements and which epochs are
- * finalized.
+ * What a coordinator tells its switches: plans, tuning, acknowledgements and what it needs of their
+ * reports.
  */
 final class DownstreamSender {
 
@@ -39,11 +41,13 @@ final class DownstreamSender {
   private final PeerMesh mesh;
   private final ReportStore store;
   private final UnjudgedFrames unjudged;
+  private final HeldSeals heldSeals;
   private final EpochWatermark watermark;
+  private final Backfill backfill;
   private final Tuner tuner;
   private final Receipts receipts;
   private final TimeBudget budget;
-  private final BackfillRateLimiter backfill;
+  private final BackfillRateLimiter lateBytes;
   private final PlanSender plan;
   private final DownstreamSchedule schedule;
   private final Map<Long, SharedTuning> lateTunings = new HashMap<>();
@@ -61,7 +65,9 @@ final class DownstreamSender {
       PeerMesh mesh,
       ReportStore store,
       UnjudgedFrames unjudged,
+      HeldSeals heldSeals,
       EpochWatermark watermark,
+      Backfill backfill,
       Tuner tuner,
       Receipts receipts,
       TimeBudget budget,
@@ -69,7 +75,9 @@ final class DownstreamSender {
       DownstreamSchedule schedule) {
     this.plan = plan;
     this.schedule = schedule;
-    backfill = new BackfillRateLimiter(budget);
+    lateBytes = new BackfillRateLimiter(budget);
+    this.backfill = backfill;
+    this.heldSeals = heldSeals;
     this.mesh = mesh;
     this.store = store;
     this.unjudged = unjudged;
@@ -133,11 +141,11 @@ final class DownstreamSender {
       news.setRoundTripMs(session.toldRoundTripMs);
     }
     if (home && (serving || isStoring(session))) {
-      news.setBackfillCredit(mesh.isBehindSwitches() ? 0 : backfill.grant(session.lateBytes, now));
+      news.setBackfillCredit(mesh.isBehindSwitches() ? 0 : lateBytes.grant(session.lateBytes, now));
       session.lateBytes -= news.getBackfillCredit();
     }
     if (serving && home) {
-      watermark.describe(session.device, news);
+      describeNeeds(session, news);
       tuningFor(session).addTo(session, news);
       tellTime(session, news);
       giveReceipt(session, now, news);
@@ -148,9 +156,18 @@ final class DownstreamSender {
     }
     schedule.onSpoken(session, now);
     send(session, news, now);
-    if (session.lostFrames && serving && home && !store.isLow()) {
-      session.lostFrames = false;
-      tellHeld(session, Downstream.newBuilder().setSendAgain(true), now);
+  }
+
+  private void describeNeeds(SwitchSession session, Downstream.Builder news) {
+    news.setWindowStart(watermark.windowStart());
+    if (unjudged.areJudged()) {
+      long incarnation = requireNonNull(session.status).getIncarnation();
+      backfill.describe(
+          session.device,
+          incarnation,
+          epoch -> heldSeals.has(session.device, incarnation, epoch),
+          epoch -> addHeld(session, store.epochs().get(epoch), news),
+          news);
     }
   }
 
@@ -189,12 +206,9 @@ final class DownstreamSender {
 
   /** Tells a switch which of its frames are held here, so that it can move and send the rest. */
   void answerProbe(SwitchSession session, long now) {
-    tellHeld(session, Downstream.newBuilder().setProbed(true), now);
-  }
-
-  private void tellHeld(SwitchSession session, Downstream.Builder news, long now) {
+    Downstream.Builder news = Downstream.newBuilder().setProbed(true);
     if (mesh.isServing()) {
-      watermark.describe(session.device, news);
+      describeNeeds(session, news);
     }
     SwitchStatus status = requireNonNull(session.status);
     if (!unjudged.areJudged()) {
@@ -202,14 +216,19 @@ final class DownstreamSender {
           .held(session.identity, status.getIncarnation(), Epochs.at(status.getUnixMs()))
           .forEach((epoch, sequences) -> addHeld(epoch, sequences, news));
     } else if (mesh.keepsSwitches() || isStoring(session)) {
-      for (EpochReports reports : store.epochs().values()) {
-        Contribution held = reports.contribution(session.device, status.getIncarnation());
-        if (held != null) {
-          addHeld(reports.epoch(), held.sequences(), news);
-        }
-      }
+      news.clearHeld();
+      store.epochs().values().forEach(reports -> addHeld(session, reports, news));
     }
     send(session, news, now);
+  }
+
+  private static void addHeld(
+      SwitchSession session, @Nullable EpochReports reports, Downstream.Builder news) {
+    long incarnation = requireNonNull(session.status).getIncarnation();
+    Contribution held = reports == null ? null : reports.contribution(session.device, incarnation);
+    if (reports != null && held != null) {
+      addHeld(reports.epoch(), held.sequences(), news);
+    }
   }
 
   private static void addHeld(long epoch, BitSet sequences, Downstream.Builder news) {

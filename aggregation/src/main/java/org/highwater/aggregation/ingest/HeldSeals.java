@@ -39,6 +39,13 @@ final class HeldSeals {
     return bytes < Budgets.SEND_BUFFER_BYTES && held.add(seal);
   }
 
+  boolean has(int device, long incarnation, long epoch) {
+    List<Seal> held = byDevice.get(device);
+    return held != null
+        && held.stream()
+            .anyMatch(each -> each.epoch() == epoch && each.incarnation() == incarnation);
+  }
+
   void removeIf(Predicate<Seal> isDealtWith) {
     byDevice.values().forEach(held -> held.removeIf(isDealtWith));
     byDevice.values().removeIf(List::isEmpty);

@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.publish.Backfill;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.publish.SlowSwitches;
@@ -48,6 +50,7 @@ import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.RevocationRelay;
+import org.highwater.wire.message.Debts;
 import org.highwater.wire.message.EarlyReport;
 import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.HeardIncarnation;
@@ -134,6 +137,7 @@ public final class Ingest implements Connection.Listener {
       ReportStore store,
       ReportLocations locations,
       EpochWatermark watermark,
+      Backfill backfill,
       Tuner tuner,
       SlowSwitches slow,
       Receipts receipts,
@@ -164,7 +168,8 @@ public final class Ingest implements Connection.Listener {
     schedule = new DownstreamSchedule(mesh, plan);
     downstream =
         new DownstreamSender(
-            mesh, store, unjudged, watermark, tuner, receipts, budget, plan, schedule);
+            mesh, store, unjudged, heldSeals, watermark, backfill, tuner, receipts, budget, plan,
+            schedule);
     credits =
         new CreditScheduler(mesh.link(), to -> downstream.acknowledge(to, clock.monotonicMs()));
     this.metrics = metrics;
@@ -218,7 +223,8 @@ public final class Ingest implements Connection.Listener {
   private void keepJudged(Identity from, long incarnation, byte[] frame) {
     HeldSeals.Seal seal = sealOf(from, incarnation, FrameHead.read(frame), frame);
     if (seal == null || !secondBest.isSecondBest(seal) || !heldSeals.add(seal)) {
-      store.add(from.switchId(), incarnation, from.serial().longValue(), frame, true);
+      store.restore(
+          from.switchId(), incarnation, from.serial().longValue(), ByteBuffer.wrap(frame), true);
     }
   }
 
@@ -407,14 +413,29 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  /**
-   * From this epoch on, the first that one of its switches has yet to deliver, or Long.MAX_VALUE.
-   */
-  public long oldestUndeliveredEpoch(long firstEpoch) {
+  /** From this epoch on, the first of which a seal is kept back here, or Long.MAX_VALUE. */
+  public long firstEpochKeptBack(long firstEpoch) {
     return heldSeals.stream()
         .filter(held -> held.epoch() >= firstEpoch && !secondBest.isSpare(held))
         .mapToLong(HeldSeals.Seal::epoch)
-        .reduce(table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs()), Math::min);
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** What the switches whose home this is still owe. */
+  public Debts debts() {
+    return table.debts(clock.monotonicMs());
+  }
+
+  /** The most that those switches can send of one epoch. */
+  public long epochBytes() {
+    return table.epochBytes();
+  }
+
+  /** Tells these switches soon what is needed of them, if this is their home. */
+  public void askForReports(BitSet switches) {
+    if (!switches.isEmpty()) {
+      table.forEachAtHome(switches, session -> schedule.onNewsFor(session, clock.monotonicMs()));
+    }
   }
 
   public PlanDelivery delivery() {
@@ -601,18 +622,12 @@ public final class Ingest implements Connection.Listener {
     if (last != null && last.trailer().isPartial()) {
       session.incompleteEpoch = Math.max(session.incompleteEpoch, head.epoch());
     }
-    boolean isHeld = false;
+    // An acknowledgement only paces the switch, which is asked again for whatever finds no room.
     if (last != null && mustWait(last)) {
-      isHeld = true;
-      // If there is no room to hold it, the switch is asked for it again.
-      session.lostFrames |= !heldSeals.add(last);
-    }
-    if (!isHeld && unjudged.areJudged()) {
-      EpochReports.Outcome outcome =
-          store.add(
-              session.device, incarnation, session.identity.serial().longValue(), frame, true);
-      session.lostFrames |= outcome == EpochReports.Outcome.NO_ROOM && store.isLow();
-    } else if (!isHeld && !unjudged.add(session.identity, incarnation, head, frame)) {
+      heldSeals.add(last);
+    } else if (unjudged.areJudged()) {
+      store.add(session.device, incarnation, session.identity.serial().longValue(), frame, true);
+    } else if (!unjudged.add(session.identity, incarnation, head, frame)) {
       // Acknowledgements count frames, so none may follow one that was not kept.
       refusals(metrics, "no_room").increment();
       session.connection.close();

@@ -4,11 +4,17 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.SwitchSets;
+import org.highwater.wire.message.Debts;
 import org.highwater.wire.message.SwitchStatus;
 
 /**
@@ -28,14 +34,18 @@ final class SessionTable {
   /** The version that the switch has, or -1 if this is not its home. */
   private static final int PLAN_AT_HOME = 5;
 
-  private static final int OLDEST_UNDELIVERED_EPOCH = 6;
+  private static final int EPOCH_BYTES = 6;
   private static final int IS_SLOW_AT_HOME = 7;
   private static final int PLAN_BASE_VERSION = 8;
 
   /** The last version of which it lacks no prefix list; Long.MAX_VALUE if it lacks none. */
   private static final int LISTS_VERSION = 9;
 
-  private static final int COLUMNS = 10;
+  private static final int FIRST_UNDELIVERED = 10;
+  private static final int FIRST_UNANSWERED = 11;
+  private static final int COLUMNS = 12;
+
+  private record Debt(long firstUndelivered, long firstUnanswered) {}
 
   /** Takes what a switch has confirmed. */
   interface Confirmations {
@@ -80,7 +90,9 @@ final class SessionTable {
       rows[row + HEARD_UNTIL_MS] = session.heardUntilMs();
       rows[row + KEEPING_UP_UNTIL_MS] =
           session.keepsUp() ? session.heardMs + TimeBudget.SILENCE_MS : Long.MIN_VALUE;
-      rows[row + OLDEST_UNDELIVERED_EPOCH] = status.getOldestUndeliveredEpoch();
+      rows[row + EPOCH_BYTES] = Math.clamp(status.getEpochBytes(), 0, Budgets.SEND_BUFFER_BYTES);
+      rows[row + FIRST_UNDELIVERED] = session.firstUndelivered();
+      rows[row + FIRST_UNANSWERED] = session.firstUnanswered();
       rows[row + UNIX_LESS_MONOTONIC_MS] = session.unixLessMonotonicMs;
       rows[row + IS_SLOW_AT_HOME] = status.getHome() && status.getIsSlow() ? 1 : 0;
       rows[row + PLAN_AT_HOME] = status.getHome() ? Math.max(0, status.getPlanVersion()) : -1;
@@ -171,18 +183,44 @@ final class SessionTable {
     return switches;
   }
 
-  /** See {@link Ingest#oldestUndeliveredEpoch}. */
-  long oldestUndeliveredEpoch(long firstEpoch, long now) {
-    long oldest = Long.MAX_VALUE;
+  /** Of the switches that are heard, and have their home here. */
+  Debts debts(long now) {
+    Map<Debt, BitSet> groups = new LinkedHashMap<>();
     for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
-      long epoch = rows[row + OLDEST_UNDELIVERED_EPOCH];
-      if (now < rows[row + HEARD_UNTIL_MS]
-          && rows[row + PLAN_AT_HOME] >= 0
-          && epoch >= firstEpoch) {
-        oldest = Math.min(oldest, epoch);
+      if (now < rows[row + HEARD_UNTIL_MS] && rows[row + PLAN_AT_HOME] >= 0) {
+        Debt debt = new Debt(rows[row + FIRST_UNDELIVERED], rows[row + FIRST_UNANSWERED]);
+        groups.computeIfAbsent(debt, _ -> new BitSet()).set((int) rows[row + DEVICE]);
       }
     }
-    return oldest;
+    Debts.Builder debts = Debts.newBuilder();
+    groups.forEach(
+        (debt, switches) ->
+            debts.addGroups(
+                Debts.Group.newBuilder()
+                    .setSwitches(SwitchSets.write(switches))
+                    .setFirstUndelivered(debt.firstUndelivered())
+                    .setFirstUnanswered(debt.firstUnanswered())));
+    return debts.build();
+  }
+
+  /** See {@link Ingest#epochBytes}. */
+  long epochBytes() {
+    long sum = 0;
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      sum += rows[row + PLAN_AT_HOME] >= 0 ? rows[row + EPOCH_BYTES] : 0;
+    }
+    return sum;
+  }
+
+  /** Visits the sessions of those switches that have their home here, and looks at them soon. */
+  void forEachAtHome(BitSet switches, Consumer<SwitchSession> visit) {
+    for (int place = 0; place < sessions.size(); place++) {
+      int row = place * COLUMNS;
+      if (rows[row + PLAN_AT_HOME] >= 0 && switches.get((int) rows[row + DEVICE])) {
+        visit.accept(sessions.get(place));
+        rows[row + LOOK_AT_MS] = Long.MIN_VALUE;
+      }
+    }
   }
 
   /** See {@link Ingest#slowClocks}. */

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.highwater.aggregation.cluster.QueueDelay;
@@ -123,9 +125,6 @@ final class SwitchSession {
   /** When some of its frames were last acknowledged. */
   long acknowledgedMs = Long.MIN_VALUE / 2;
 
-  /** Whether the store has been too full for one of its frames, which it has yet to be told. */
-  boolean lostFrames;
-
   SwitchSession(Connection connection, Identity identity, long nowMs) {
     this.connection = connection;
     this.identity = identity;
@@ -166,6 +165,24 @@ final class SwitchSession {
   boolean owesReportOf(long epoch) {
     long oldest = status == null ? 0 : status.getOldestUndeliveredEpoch();
     return oldest > 0 && oldest <= epoch;
+  }
+
+  /**
+   * By its last status, the first epoch of which it has or will have a report that the view lacks.
+   */
+  long firstUndelivered() {
+    SwitchStatus last = requireNonNull(status);
+    long timely = Epochs.at(last.getUnixMs() - Epochs.DEADLINE_MS);
+    return earlier(earlier(timely, last.getUnsealedEpoch()), last.getOldestUndeliveredEpoch());
+  }
+
+  /** The same for a report that no answer has. */
+  long firstUnanswered() {
+    return earlier(firstUndelivered(), requireNonNull(status).getOldestUnansweredEpoch());
+  }
+
+  private static long earlier(long epoch, long statedOrZero) {
+    return statedOrZero > 0 ? Math.min(epoch, statedOrZero) : epoch;
   }
 
   boolean isHome() {

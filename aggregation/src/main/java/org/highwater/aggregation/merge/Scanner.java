@@ -94,7 +94,8 @@ final class Scanner {
     decodeWithin(merge.request.getWithinMs());
     Predicate<Contribution> mayContribute = merge.mayContribute();
     int place = merge.participants().indexOf(merge.host.name());
-    SwitchSets.read(merge.request.getSwitches(place)).stream()
+    BitSet assigned = SwitchSets.read(merge.request.getSwitches(place));
+    assigned.stream()
         .mapToObj(merge.rows.frames()::wholeContribution)
         .filter(contribution -> contribution != null && mayContribute.test(contribution))
         .forEach(given::add);
@@ -114,6 +115,18 @@ final class Scanner {
       second.forEach(each -> merge.host.decoder().markDamaged(merge.rows, each));
       merge.fail();
     }
+    assigned.andNot(merge.rows.frames().whole());
+    failIfARevisionLacks(!assigned.isEmpty());
+  }
+
+  /**
+   * A revision that went on without a report for lack of memory would improve nothing, and its
+   * initiator would never try those reports again.
+   */
+  private void failIfARevisionLacks(boolean lacksAReport) {
+    if (lacksAReport && merge.request.getRevision()) {
+      merge.fail();
+    }
   }
 
   /** Leaves out the switches that are not decoded so many ms from now. 0 sets no limit. */
@@ -131,7 +144,10 @@ final class Scanner {
     }
     if (waitingFor == given.size()
         || (merge.host.clock().monotonicMs() >= decodeByMs && isAQuarterDecoded())) {
-      declare(choose());
+      failIfARevisionLacks(given.stream().anyMatch(each -> !merge.rows.isDecoded(each)));
+      if (!merge.isStopped()) {
+        declare(choose());
+      }
     }
   }
 

@@ -2,10 +2,11 @@ package org.highwater.aggregation.publish;
 
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.core.answer.Answer;
@@ -14,27 +15,33 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.EpochMasks;
-import org.highwater.wire.message.Downstream;
 
 /**
- * Which epochs still take reports, and which switches may forget each of them. It drops an epoch
+ * Which epochs still take reports, and which switches each one's answers have. It drops an epoch
  * from the store once all its answers have every switch, or the log has finished it.
  *
  * <p>{@link #windowStart} is a low watermark with allowed lateness: a report for an earlier epoch
- * is of no use, and a late one for a later epoch can go into a revision. Switches keep their frames
- * for resending, and {@link #describe} is the acknowledgement that lets them stop. "Revisions" in
+ * is of no use, and a late one for a later epoch can go into a revision. "Revisions" in
  * docs/merge.md has the rules.
  */
 public final class EpochWatermark {
-  /** A switch is told about this many epochs, in the bits of one word. */
-  static final int MAX_EPOCHS = EpochMasks.BITS;
+  /** The most epochs that are looked at in one go, at either end of a long window. */
+  static final int MAX_EPOCHS = 64;
+
+  /** So many closed epochs are always reviewed, which is twice their time for late reports. */
+  private static final int NEWEST_REVIEWED = 16;
 
   /** Epochs stay open to revisions for at least this many after their own: 40 s from the close. */
   static final int REVISABLE_EPOCHS = Epochs.revisableEpochs(0);
 
-  /** By switch: whether it may forget the epoch, is in an answer, and is whole in the view. */
-  private record Closed(BitSet mayForget, BitSet answered, BitSet heldWhole) {}
+  /**
+   * The state of a closed epoch. Nobody may change its sets of switches.
+   *
+   * @param hasAnswers whether every query has one; otherwise no switch counts as being in any
+   * @param heldWhole by the view
+   */
+  record Review(
+      boolean hasAnswers, BitSet mayForget, BitSet inSome, BitSet inAll, BitSet heldWhole) {}
 
   private final AnswerLog log;
   private final ReportStore store;
@@ -45,13 +52,12 @@ public final class EpochWatermark {
   private long answeredLastEpoch = Long.MIN_VALUE;
 
   private long refreshedEpoch;
-  private long undescribedEpochs;
+  private Catalog reviewedBy = Catalog.EMPTY;
+  private LongFunction<BitSet> heldWhole = _ -> new BitSet();
+  private BitSet inService = new BitSet();
 
-  /** For each closed epoch that is held, or that switches are told about. */
-  private final Map<Long, Closed> reviewed = new HashMap<>();
-
-  /** Those that switches are told about, by their bits. */
-  private Closed[] closed = {};
+  /** Of each closed epoch that is held, is recent, or has been asked about since the refresh. */
+  private final NavigableMap<Long, Review> reviewed = new TreeMap<>();
 
   public EpochWatermark(AnswerLog log, ReportStore store) {
     this.log = log;
@@ -70,9 +76,14 @@ public final class EpochWatermark {
 
   /**
    * @param heldWhole by epoch, a new set of the switches that the view has whole
+   * @param inService the switches that are likely to bring a report
    */
   public void refresh(
-      Catalog catalog, long currentEpoch, long finishedBelow, LongFunction<BitSet> heldWhole) {
+      Catalog catalog,
+      long currentEpoch,
+      long finishedBelow,
+      LongFunction<BitSet> heldWhole,
+      BitSet inService) {
     long first = currentEpoch;
     for (PlannedQuery query : catalog.plan().queries()) {
       long unpublished = log.firstUnpublishedEpoch(query.number());
@@ -86,50 +97,81 @@ public final class EpochWatermark {
     refreshedEpoch = currentEpoch;
     windowStart = Math.min(finishedBelow, first);
     store.setFirstEpoch(windowStart);
-    closed = new Closed[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
-    undescribedEpochs = currentEpoch - windowStart - closed.length;
+    reviewedBy = catalog;
+    this.heldWhole = heldWhole;
+    this.inService = inService;
     reviewed.clear();
-    for (long epoch : List.copyOf(store.epochs().headMap(currentEpoch).keySet())) {
-      reviewed.put(epoch, review(catalog, epoch, heldWhole));
-    }
-    for (int bit = 0; bit < closed.length; bit++) {
-      closed[bit] =
-          reviewed.computeIfAbsent(
-              EpochMasks.epochOf(bit, windowStart, undescribedEpochs),
-              epoch -> review(catalog, epoch, heldWhole));
-    }
+    List.copyOf(store.epochs().headMap(currentEpoch).keySet()).forEach(this::review);
+    LongStream.range(Math.max(windowStart, currentEpoch - NEWEST_REVIEWED), currentEpoch)
+        .forEach(this::review);
+  }
+
+  /** For a closed epoch of the window, as of the last refresh or a little later. */
+  Review review(long epoch) {
+    return reviewed.computeIfAbsent(epoch, this::read);
+  }
+
+  /** Not a copy. */
+  NavigableMap<Long, Review> reviews() {
+    return reviewed;
   }
 
   /** Closes the epoch in the store if no switch is missing from any answer. */
-  private Closed review(Catalog catalog, long epoch, LongFunction<BitSet> heldWhole) {
-    BitSet inSomeAnswer = new BitSet();
+  private Review read(long epoch) {
+    BitSet enrolled = reviewedBy.enrolled().toBitSet();
+    BitSet inSome = new BitSet();
+    BitSet inAll = (BitSet) enrolled.clone();
     BitSet nobody = new BitSet();
-    boolean noSwitchMissing = true;
     DeviceSet last = null;
-    for (PlannedQuery query : catalog.plan().queries()) {
+    for (PlannedQuery query : reviewedBy.plan().queries()) {
       if (query.isActiveIn(epoch)) {
         AnswerLog.Published latest = log.latest(query.number(), epoch);
         if (latest == null && epoch >= log.firstUnpublishedEpoch(query.number())) {
           // Until its deadline, an epoch is sent to a new home whoever else is thought to have it.
-          return new Closed(
-              nobody, nobody, epoch < refreshedEpoch - 1 ? heldWhole.apply(epoch) : nobody);
+          BitSet held = epoch < refreshedEpoch - 1 ? heldWhole.apply(epoch) : nobody;
+          return new Review(false, nobody, nobody, nobody, held);
         } else if (latest != null && !latest.contributors().equals(last)) {
           last = latest.contributors();
-          inSomeAnswer.or(last.toBitSet());
-          noSwitchMissing &= last.containsAll(catalog.enrolled());
+          BitSet contributors = last.toBitSet();
+          inSome.or(contributors);
+          inAll.and(contributors);
         }
       }
     }
     if (last == null) {
       // No query wants the epoch, unless this node's log is behind.
-      return new Closed(log.inTouch() ? catalog.enrolled().toBitSet() : nobody, nobody, nobody);
+      return log.inTouch()
+          ? new Review(true, enrolled, nobody, enrolled, nobody)
+          : new Review(true, nobody, nobody, nobody, nobody);
     }
-    if (noSwitchMissing) {
+    if (inAll.equals(enrolled)) {
       store.close(epoch);
-      return new Closed(inSomeAnswer, nobody, nobody);
+      return new Review(true, inSome, inSome, inAll, nobody);
     }
     // A revision for a late switch needs the others' reports again, even if all holders restart.
-    return new Closed(nobody, inSomeAnswer, heldWhole.apply(epoch));
+    return new Review(true, nobody, inSome, inAll, heldWhole.apply(epoch));
+  }
+
+  /**
+   * Whether the epoch is likely to be merged, or merged again. Only then is it worth writing to the
+   * disk and keeping decoded. A large fleet always has a switch that is out of service, and that
+   * alone makes no revision likely.
+   */
+  public boolean awaitsReports(long epoch) {
+    Review review = reviewed.get(epoch);
+    if (review == null || !review.hasAnswers()) {
+      return true;
+    }
+    BitSet lacking = inService();
+    lacking.andNot(review.inAll());
+    return !lacking.isEmpty();
+  }
+
+  /** A new set of the enrolled switches that are likely to bring a report. */
+  BitSet inService() {
+    BitSet switches = reviewedBy.enrolled().toBitSet();
+    switches.and(inService);
+    return switches;
   }
 
   /** The switches that are in some answer of the epoch. */
@@ -170,7 +212,7 @@ public final class EpochWatermark {
 
   /** False for a closed epoch that its switches may forget, as when no query wanted it. */
   public boolean awaitsAnswerOrSwitch(long epoch) {
-    Closed last = reviewed.get(epoch);
+    Review last = reviewed.get(epoch);
     return last == null || last.mayForget().isEmpty();
   }
 
@@ -189,22 +231,5 @@ public final class EpochWatermark {
     long lastClosed = Epochs.at(clusterTimeMs) - 1;
     return clusterTimeMs - Epochs.closeMs(lastClosed) < Epochs.DEADLINE_MS
         && lastClosed > answeredLastEpoch;
-  }
-
-  /** Tells a switch which epochs it may forget, and which of the others it need not hurry with. */
-  public void describe(int device, Downstream.Builder downstream) {
-    long finalized = 0;
-    long answered = 0;
-    long heldWhole = 0;
-    for (int offset = 0; offset < closed.length; offset++) {
-      finalized |= closed[offset].mayForget().get(device) ? 1L << offset : 0;
-      answered |= closed[offset].answered().get(device) ? 1L << offset : 0;
-      heldWhole |= closed[offset].heldWhole().get(device) ? 1L << offset : 0;
-    }
-    downstream
-        .setWindowStart(windowStart)
-        .setUndescribedEpochs(undescribedEpochs)
-        .setFinalized(finalized);
-    downstream.setAnswered(answered).setHeldWhole(heldWhole);
   }
 }

@@ -209,6 +209,7 @@ public final class MergeScheduler {
   private final FirstMergeTiming timing;
   private final MovedReports movedReports;
   private final ExpectedSwitches expected;
+  private final OwedReports owedReports;
   private final Function<String, BitSet> homes;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
@@ -239,6 +240,7 @@ public final class MergeScheduler {
       ReportLocations locations,
       EpochWatermark watermark,
       ExpectedSwitches expected,
+      OwedReports owedReports,
       Function<String, BitSet> homes,
       SplittableRandom random,
       MeterRegistry metrics) {
@@ -248,6 +250,7 @@ public final class MergeScheduler {
     this.locations = locations;
     this.watermark = watermark;
     this.expected = expected;
+    this.owedReports = owedReports;
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     movedReports = new MovedReports(host, mesh, locations, merges);
     this.homes = homes;
@@ -433,6 +436,7 @@ public final class MergeScheduler {
     return mesh.view().congested()
         || mesh.isOverloaded()
         || mesh.isBehindSwitches()
+        || host.decoder().isCrowded()
         || mergesALargeEpoch;
   }
 
@@ -501,7 +505,7 @@ public final class MergeScheduler {
     boolean hasWaited =
         owed.trigger() == Trigger.EXTENSION
             ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
-                >= extensionDelayMs(catalog, owed.reports().switches())
+                >= extensionDelayMs(epoch, state, catalog, available, owed.reports().switches())
             : now - state.revisableSinceMs >= revisionDelayMs(epoch, catalog)
                 || state.available == state.availableAtMissedEdit
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
@@ -532,13 +536,22 @@ public final class MergeScheduler {
   /**
    * A report may only be out of reach, or wait for a link, and a late revision beats a wide one.
    * But no copies are made for a few slow switches, so their revision must not depend on an
-   * aggregator that is away. So few switches seldom widen a bound by much.
+   * aggregator that is away. So few switches seldom widen a bound by much. Contributors that are
+   * sending their reports again are waited for only where the revision has no deadline.
    */
-  private int extensionDelayMs(Catalog catalog, BitSet added) {
+  private int extensionDelayMs(
+      long epoch, EpochState state, Catalog catalog, BitSet available, BitSet added) {
     boolean awaitsAggregator =
         mesh.view().members().size() < catalog.aggregators().size()
             && added.cardinality() > SlowSwitches.mostLeftOut(catalog);
-    return awaitsAggregator || mesh.areLinksPaced() ? Epochs.LATE_REPORT_MS : EXTENSION_DELAY_MS;
+    long waitedMs = host.clock().monotonicMs() - state.revisableSinceMs;
+    BitSet lost = watermark.contributors(catalog, epoch);
+    lost.andNot(available);
+    boolean awaitsContributors =
+        sinceCloseMs(epoch) - waitedMs > Epochs.LATE_REPORT_MS && owedReports.isComing(epoch, lost);
+    return awaitsAggregator || awaitsContributors || mesh.areLinksPaced()
+        ? Epochs.LATE_REPORT_MS
+        : EXTENSION_DELAY_MS;
   }
 
   /**

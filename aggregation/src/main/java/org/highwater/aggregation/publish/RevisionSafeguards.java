@@ -19,8 +19,9 @@ import org.highwater.core.time.TimeBudget;
  * <p>That costs about as much as receiving the reports did, and most epochs of a large fleet lack a
  * switch for a moment. So nothing is done while the lacking reports are about to come, or have come
  * and only await their merge. Nor is a costly epoch copied or written while the coordinators are
- * short of processors, since that would make the next epoch late too. See
- * journal/twins-or-lazy-copies.md, and for large epochs journal/the-wait-in-three-rough-sites.md.
+ * short of processors, since that would make the next epoch late too, nor any epoch while the store
+ * is crowded. See journal/twins-or-lazy-copies.md, and for large epochs
+ * journal/the-wait-in-three-rough-sites.md.
  */
 public final class RevisionSafeguards {
   /** How soon an epoch will have all of some switches in its answers. */
@@ -41,7 +42,7 @@ public final class RevisionSafeguards {
   private final ReportStore store;
   private final ReportLocations locations;
   private final EpochWatermark watermark;
-  private final AwaitedReports awaited;
+
   private final ExpectedSwitches expected;
 
   public RevisionSafeguards(
@@ -50,14 +51,13 @@ public final class RevisionSafeguards {
       ReportStore store,
       ReportLocations locations,
       EpochWatermark watermark,
-      AwaitedReports awaited,
       ExpectedSwitches expected) {
     this.budget = budget;
     this.mesh = mesh;
     this.store = store;
     this.locations = locations;
     this.watermark = watermark;
-    this.awaited = awaited;
+
     this.expected = expected;
   }
 
@@ -140,7 +140,7 @@ public final class RevisionSafeguards {
     EpochReports held = store.epochs().get(epoch);
     return held != null
         && sinceCloseMs(epoch) >= 0
-        && awaited.awaitsReports(epoch)
+        && watermark.awaitsReports(epoch)
         && isAffordable(held)
         && mayWait(epoch, catalog);
   }
@@ -160,8 +160,7 @@ public final class RevisionSafeguards {
 
   /** A switch that is out of service is not likely to bring a revision. */
   private boolean mayWait(long epoch, Catalog catalog) {
-    BitSet inService = without(catalog.enrolled().toBitSet(), awaited.outOfService());
-    return outlook(epoch, catalog, inService) != Outlook.SOON;
+    return outlook(epoch, catalog, watermark.inService()) != Outlook.SOON;
   }
 
   private Outlook outlook(long epoch, Catalog catalog, BitSet switches) {
@@ -196,8 +195,9 @@ public final class RevisionSafeguards {
   }
 
   private boolean isAffordable(EpochReports held) {
-    return held.ownBytes() < SavedReports.SLICE_BYTES
-        || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches());
+    return !store.isCrowded()
+        && (held.ownBytes() < SavedReports.SLICE_BYTES
+            || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches()));
   }
 
   private long sinceCloseMs(long epoch) {

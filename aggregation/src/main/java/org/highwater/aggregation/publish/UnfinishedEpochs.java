@@ -12,8 +12,9 @@ import org.highwater.core.time.TimeBudget;
  * tick, and switches, aggregators and alerts all go by the log.
  *
  * <p>An epoch is finished once it has had its time for late reports, and nobody claims it. That
- * time runs only while the cluster is seen to take reports. A claim is evidence that a report still
- * exists, as in a switch's backlog. "Revisions" in docs/merge.md has the rules.
+ * time runs only while the cluster is seen to take reports. A claim is a report that a switch
+ * {@linkplain OwedReports owes}, or one that awaits its merge. "Revisions" in docs/merge.md has the
+ * rules.
  */
 public final class UnfinishedEpochs {
   /** What the cluster can do with a late report. */
@@ -23,10 +24,10 @@ public final class UnfinishedEpochs {
     REVISES
   }
 
-  /** Even a twentieth of the uplink carries a full epoch in this time. */
+  /** A backlog that has gained nothing for so long has stopped. Chosen by judgement. */
   private static final int BACKLOG_STEP_MS = 120_000;
 
-  private final EpochClock taking = new EpochClock(Epochs.LONGEST_CLAIM_MS);
+  private final EpochClock taking = new EpochClock(Epochs.LONGEST_BACKLOG_MS);
   private final EpochClock revising = new EpochClock(Epochs.LONGEST_BACKLOG_MS);
 
   /** By epoch, when it was last claimed, by {@link #taking}. */
@@ -39,7 +40,10 @@ public final class UnfinishedEpochs {
   /** When the last interruption ended, by {@link #taking}. */
   private long resumedMs;
 
-  /** When the oldest claim last ended before it was given up, by {@link #revising}. */
+  /**
+   * When the oldest claim last gained a frame, or ended before it was given up, by {@link
+   * #revising}.
+   */
   private long progressMs = Long.MIN_VALUE / 2;
 
   public UnfinishedEpochs(MeterRegistry metrics) {
@@ -59,12 +63,20 @@ public final class UnfinishedEpochs {
     }
   }
 
+  /** Tells that a switch has delivered a frame of that epoch. */
+  public void noteArrival(long epoch) {
+    if (!claims.isEmpty() && claims.firstKey() == epoch) {
+      progressMs = revising.readingMs();
+    }
+  }
+
   /**
    * Call it a few times a second. A node that stood still cannot tell what the cluster did then.
    *
    * @param logFinishedBelow the first epoch that the log has not finished
+   * @return for how many ms the cluster has taken reports since the last call
    */
-  public void advance(Service service, long logFinishedBelow, long currentEpoch, long nowMs) {
+  public long advance(Service service, long logFinishedBelow, long currentEpoch, long nowMs) {
     long passedMs = nowMs - advancedMs;
     boolean interrupted = service == Service.NONE || passedMs > TimeBudget.HOLD_DOWN_MS;
     advancedMs = nowMs;
@@ -79,8 +91,9 @@ public final class UnfinishedEpochs {
     if (oldest != null && !claims.containsKey(oldest)) {
       progressMs = revising.readingMs();
     }
-    givenUp.increment(claims.headMap(finishedBelow).size());
+    givenUp.increment(claims.headMap(Math.min(finishedBelow, firstAwaited())).size());
     claims.headMap(finishedBelow).clear();
+    return interrupted ? 0 : passedMs;
   }
 
   /**
@@ -96,9 +109,17 @@ public final class UnfinishedEpochs {
     } else if (!claims.isEmpty()) {
       first = Math.min(first, claims.firstKey());
     }
+    return Math.max(first, firstAwaited());
+  }
+
+  /**
+   * No claim holds an earlier epoch. Only finished epochs expire, so not even a revision that waits
+   * for room on the disks can wait for ever.
+   */
+  private long firstAwaited() {
     boolean isCatchingUp = revising.readingMs() - progressMs < BACKLOG_STEP_MS;
     return Math.max(
-        first,
+        taking.firstYoungerThan(Epochs.LONGEST_BACKLOG_MS),
         revising.firstYoungerThan(
             isCatchingUp ? Epochs.LONGEST_BACKLOG_MS : Epochs.LONGEST_CLAIM_MS));
   }

@@ -11,12 +11,13 @@ import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.early.EarlyDetector;
 import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
-import org.highwater.aggregation.publish.AwaitedReports;
+import org.highwater.aggregation.publish.Backfill;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.ExpectedSwitches;
 import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.LostSites;
 import org.highwater.aggregation.publish.MergeScheduler;
+import org.highwater.aggregation.publish.OwedReports;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.publish.RevisionSafeguards;
 import org.highwater.aggregation.publish.SlowSwitches;
@@ -48,6 +49,7 @@ import org.highwater.core.time.TimeMemory;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Debts;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
@@ -69,6 +71,7 @@ public final class ReportNode {
 
   private static final int GOSSIP_MS = GOSSIP_EVERY * TimeBudget.HEARTBEAT_MS;
   private static final int FINALIZE_EVERY = 5;
+  private static final int DEBTS_EVERY = OwedReports.STATEMENT_MS / TimeBudget.HEARTBEAT_MS;
 
   /** The log keeps the contributors of about so many epochs at hand. */
   private static final int RECENT_EPOCHS = 12;
@@ -128,8 +131,8 @@ public final class ReportNode {
   private @Nullable StatsFile statsFile;
   private final EpochWatermark watermark;
   private final UnfinishedEpochs unfinished;
-  private final CutOffSwitches cutOff = new CutOffSwitches();
-  private final AwaitedReports awaited;
+  private final OwedReports owed = new OwedReports();
+  private final Backfill backfill;
   private final ReportLocations locations;
   private final RevisionSafeguards safeguards;
   private final WarmLinks warmLinks;
@@ -175,7 +178,7 @@ public final class ReportNode {
     timeMemory = log.timeMemory();
     watermark = new EpochWatermark(log, store);
     unfinished = new UnfinishedEpochs(metrics);
-    awaited = new AwaitedReports(log);
+    backfill = new Backfill(store, watermark, owed);
     locations = new ReportLocations(store, on.largeEpochBytes());
     ingest =
         new Ingest(
@@ -183,6 +186,7 @@ public final class ReportNode {
             store,
             locations,
             watermark,
+            backfill,
             tuner,
             slow,
             log.receipts(),
@@ -195,8 +199,7 @@ public final class ReportNode {
     lostSites = new LostSites(mesh, fleet::lastSwitchesAt, fleet::keepingUpWithin);
     ExpectedSwitches expected =
         new ExpectedSwitches(mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin);
-    safeguards =
-        new RevisionSafeguards(budget, mesh, store, locations, watermark, awaited, expected);
+    safeguards = new RevisionSafeguards(budget, mesh, store, locations, watermark, expected);
     warmLinks = new WarmLinks(name, mesh, locations);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
@@ -228,6 +231,7 @@ public final class ReportNode {
             locations,
             watermark,
             expected,
+            owed,
             fleet::switchesAt,
             on.random().split(),
             metrics);
@@ -326,7 +330,7 @@ public final class ReportNode {
       early.tick(!mesh.isBehindSwitches() && !mesh.link().isPaced());
       sendHeartbeatIfDue(now, viewChanged);
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
-      decoder.tick(catalog.plan(), awaited::awaitsReports);
+      decoder.tick(catalog.plan(), watermark::awaitsReports);
       merges.tick();
       if (!watermark.isClosing(time.nowMs())) {
         windows.tick(catalog.plan(), workers, now);
@@ -441,7 +445,8 @@ public final class ReportNode {
       ingestMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
       if (first) {
         timeMemory.recall().ifPresent(time::hearCarried);
-        cutOff.presumeConnected(catalog.enrolled().toBitSet());
+        owed.presume(
+            catalog.enrolled().toBitSet(), currentEpoch(), !catalog.plan().queries().isEmpty());
         followLog();
         lastContributors = log.installedSwitches() > 0 ? DeviceSet.EMPTY : recentContributors();
         // Its clock may be slow, so later epochs wait for the cluster's time.
@@ -484,6 +489,11 @@ public final class ReportNode {
       ingest.describe(heartbeat);
       fleet.hear(name, heartbeat.build());
     }
+    // One that only stores holds reports which no merge can read, so it cannot vouch for them.
+    if (due && heartbeats % DEBTS_EVERY == 0 && mesh.isServing()) {
+      heartbeat.setDebts(ingest.debts().toBuilder().setOldestArrival(store.takeOldestArrival()));
+      hearDebts(name, heartbeat.getDebts());
+    }
     mesh.sendHeartbeats(heartbeat);
     if (due && heartbeats % FINALIZE_EVERY == 0) {
       followLog();
@@ -492,6 +502,11 @@ public final class ReportNode {
         statsFile.saveIfDue(fleet::statsToSave, clock.monotonicMs());
       }
     }
+  }
+
+  private void hearDebts(String home, Debts debts) {
+    owed.hear(home, debts);
+    unfinished.noteArrival(debts.getOldestArrival());
   }
 
   /** The disk is left to the log from a little before a close until the answers are out. */
@@ -539,17 +554,27 @@ public final class ReportNode {
 
   private void followLog() {
     long finishedBelow = log.finalizedBelowEpoch();
-    unfinished.advance(service(), finishedBelow, currentEpoch(), clock.monotonicMs());
+    BitSet enrolled = catalog.enrolled().toBitSet();
+    owed.advance(
+        unfinished.advance(service(), finishedBelow, currentEpoch(), clock.monotonicMs()),
+        // One that was drained while it was cut off does not know that, and still takes reports.
+        catalog.members().stream().map(Member::name).filter(each -> !mesh.reaches(each)).toList(),
+        enrolled);
+    BitSet inService = owed.inService();
+    inService.or(fleet.keepingUpWithin(TimeBudget.EXPIRY_MS));
+    long current = currentEpoch();
     watermark.refresh(
         catalog,
-        currentEpoch(),
+        current,
         Math.max(finishedBelow, firstEpochOfAnyUse()),
-        epoch -> locations.whole(epoch, mesh.view().members()));
-    awaited.refresh(
-        catalog, store.epochs(), currentEpoch(), fleet.keepingUpWithin(TimeBudget.EXPIRY_MS));
-    locations.forgetBefore(watermark.windowStart());
-    claimedEpoch = firstEpochWithAWaitingReport();
+        epoch -> locations.whole(epoch, mesh.view().members()),
+        inService);
+    ingest.askForReports(backfill.refresh(enrolled, current, ingest.epochBytes()));
+    long start = watermark.windowStart();
+    locations.forgetBefore(start);
+    claimedEpoch = Math.min(ingest.firstEpochKeptBack(start), scheduler.firstOwedRevision(catalog));
     unfinished.claim(claimedEpoch);
+    unfinished.claim(owed.firstOwed(start));
     // An overdue epoch's first answers may yet turn out to lack a report that is held.
     unfinished.claim(watermark.firstOpenEpoch());
     long firstUnfinished = unfinished.first(fleet.refreshRevisableEpochs(catalog));
@@ -571,18 +596,6 @@ public final class ReportNode {
       return Service.NONE;
     }
     return mesh.disks().room().takesRevisions() ? Service.REVISES : Service.TAKES_REPORTS;
-  }
-
-  private long firstEpochWithAWaitingReport() {
-    long start = watermark.windowStart();
-    long known =
-        Math.min(ingest.oldestUndeliveredEpoch(start), scheduler.firstOwedRevision(catalog));
-    // One that was drained while it was cut off does not know that, and still takes reports.
-    boolean reachesAll = catalog.members().stream().map(Member::name).allMatch(mesh::reaches);
-    cutOff.observe(fleet.connected(), currentEpoch(), mesh.steadyForMs() > Epochs.REVISION_MS);
-    long likely = cutOff.firstEpoch(reachesAll, start);
-    // What may not exist must not take the room that an outage would need.
-    return store.roomFor(2 * Math.max(1, mesh.holders())) > 0 ? Math.min(known, likely) : known;
   }
 
   private boolean send(String to, MergeMessage message) {
@@ -612,6 +625,9 @@ public final class ReportNode {
     public void onHeartbeat(String peer, PeerHeartbeat heartbeat) {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       unfinished.claim(heartbeat.getFirstNeededEpoch());
+      if (heartbeat.hasDebts()) {
+        hearDebts(peer, heartbeat.getDebts());
+      }
       fleet.hear(peer, heartbeat);
       ingest.hearPeer(peer, heartbeat, fleet.lastSwitchesAt(peer), fleet.lastKeepingUpAt(peer));
       heartbeat.getEarlyList().forEach(early::hearPeer);

@@ -149,6 +149,11 @@ public final class Decoder {
     return cached == null ? null : cached.rows;
   }
 
+  /** See {@link ReportStore#isCrowded}. */
+  public boolean isCrowded() {
+    return store.isCrowded();
+  }
+
   /** Keeps a contribution out of every answer, for a fault that a merge has found. */
   public void markDamaged(EpochRows rows, Contribution contribution) {
     rows.frames().markDamaged(contribution);
@@ -256,15 +261,16 @@ public final class Decoder {
           pool.isLow()
               ? epoch < current - 1
               : cached.usedInEpoch < current && (pool.isHalfFull() || !awaitsReports.test(epoch));
-      // Switches that found no room are decoded again, once there is plenty.
-      if (unused || !isHeld(cached) || (cached.rows.lackedRoom && !pool.isHalfFull())) {
+      // Switches that found no room are decoded again: in the present, once there is plenty.
+      boolean isRetried = cached.rows.lackedRoom && (epoch < current - 1 || !pool.isHalfFull());
+      if (unused || !isHeld(cached) || isRetried) {
         oldestFirst.remove();
         cached.rows.release();
         freed = true;
       }
     }
     if (pool.isLow() && !freed) {
-      store.evictOldest();
+      store.evict();
     }
     live.removeIf(EpochRows::isReleased);
   }

@@ -105,6 +105,16 @@ public final class ChunkPool {
     return 4 * usedChunks > 3 * maxChunks;
   }
 
+  /** How much must be freed for it not to be low. */
+  synchronized long bytesBeyondLow() {
+    return (usedChunks - 3 * maxChunks / 4) * CHUNK_BYTES;
+  }
+
+  /** Whether less than an eighth is left, so that even a backlog that is being merged must go. */
+  synchronized boolean isNearlyFull() {
+    return 8 * usedChunks > 7 * maxChunks;
+  }
+
   public long limitBytes() {
     return maxChunks * CHUNK_BYTES;
   }

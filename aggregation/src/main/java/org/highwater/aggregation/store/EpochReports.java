@@ -151,6 +151,15 @@ public final class EpochReports {
     return null;
   }
 
+  /** Whether more frames of that run would be kept, and could make a report of it. */
+  boolean lacks(int device, long incarnation) {
+    Contribution run = contribution(device, incarnation);
+    return bytesByDevice.get(device) <= MAX_SWITCH_BYTES
+        && (run == null
+            ? runs.getOrDefault(device, List.of()).size() < MAX_RUNS
+            : !run.isWhole() && !run.isExcused());
+  }
+
   /** The switch's run that was whole first; null if it has none. */
   public @Nullable Contribution wholeContribution(int device) {
     for (Contribution run : runs.getOrDefault(device, List.of())) {

@@ -9,9 +9,12 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -20,14 +23,20 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.store.EpochReports.Outcome;
 import org.highwater.wire.frame.FrameHead;
 
-/** The epochs whose frames a coordinator holds. Used by one thread. */
+/**
+ * The epochs whose frames a coordinator holds. Used by one thread.
+ *
+ * <p>The <em>present</em> is the last closed epoch and all later ones, and it may have the whole
+ * pool. The past is a cache, which gives way to it in {@linkplain #cachePast a given order}.
+ */
 public final class ReportStore {
   /** Frames from a switch whose clock is this many epochs fast are still held. */
-  private static final int EPOCHS_AHEAD = 6;
+  public static final int EPOCHS_AHEAD = 6;
 
   private final ChunkPool pool;
   private final LongSupplier currentEpoch;
@@ -41,6 +50,9 @@ public final class ReportStore {
   private CopyQueue lastOpened = new CopyQueue();
   private LongSet revoked = LongSet.of();
   private LongFunction<BitSet> spared = epoch -> new BitSet();
+  private LongPredicate opensPast = _ -> true;
+  private LongPredicate isPulled = _ -> false;
+  private final Deque<Long> evictionOrder = new ArrayDeque<>();
   private long firstEpoch = Long.MAX_VALUE;
   private long oldestArrival = Long.MAX_VALUE;
 
@@ -65,7 +77,8 @@ public final class ReportStore {
     }
     evicted =
         Counter.builder("highwater.epochs.evicted")
-            .description("Epochs whose reports were dropped for lack of memory")
+            .description(
+                "Past epochs whose frames were dropped for lack of memory. Switches keep them")
             .register(metrics);
     Gauge.builder("highwater.held.report.bytes", pool, ChunkPool::usedBytes)
         .description("Reports held for merging and revising, as frames and as rows")
@@ -90,27 +103,83 @@ public final class ReportStore {
   /** The same, for the rest of a buffer that has an array. */
   public Outcome add(
       int device, long incarnation, long certificate, ByteBuffer message, boolean fromSwitch) {
+    return add(device, incarnation, certificate, message, fromSwitch, opensPast);
+  }
+
+  /** For a frame that had been kept elsewhere, in room that was set aside for it. */
+  public void restore(
+      int device, long incarnation, long certificate, ByteBuffer message, boolean fromSwitch) {
+    add(device, incarnation, certificate, message, fromSwitch, _ -> true);
+  }
+
+  private Outcome add(
+      int device,
+      long incarnation,
+      long certificate,
+      ByteBuffer message,
+      boolean fromSwitch,
+      LongPredicate opens) {
     FrameHead head = FrameHead.read(message);
     long epoch = head.epoch();
     Outcome outcome = Outcome.OUT_OF_WINDOW;
     if (revoked.contains(certificate) && (fromSwitch || !spared.apply(epoch).get(device))) {
       outcome = Outcome.REVOKED;
-    } else if (epoch >= firstEpoch
-        && epoch <= currentEpoch.getAsLong() + EPOCHS_AHEAD
-        && !closed.contains(epoch)) {
-      EpochReports reports = open(epoch);
-      long before = reports.arena().bytes();
-      outcome = reports.add(device, incarnation, certificate, head, message, fromSwitch);
-      frameBytes += reports.arena().bytes() - before;
+    } else if (epoch >= firstEpoch && epoch <= lastEpoch() && !closed.contains(epoch)) {
+      outcome = Outcome.NO_ROOM;
+      if (epoch >= currentEpoch.getAsLong() - 1
+          || (hasRoomForLateFrames() && (epochs.containsKey(epoch) || opens.test(epoch)))) {
+        EpochReports reports = open(epoch);
+        long before = reports.arena().bytes();
+        outcome = reports.add(device, incarnation, certificate, head, message, fromSwitch);
+        frameBytes += reports.arena().bytes() - before;
+      }
     }
-    oldestArrival = outcome == Outcome.KEPT ? Math.min(oldestArrival, epoch) : oldestArrival;
+    if (fromSwitch && outcome == Outcome.KEPT) {
+      oldestArrival = Math.min(oldestArrival, epoch);
+    }
     requireNonNull(outcomes.get(outcome)).increment();
     return outcome;
   }
 
-  /** Whether it is so full that old epochs are being dropped. */
-  public boolean isLow() {
-    return pool.isLow();
+  /** The last epoch whose frames it takes. */
+  public long lastEpoch() {
+    return currentEpoch.getAsLong() + EPOCHS_AHEAD;
+  }
+
+  /** The last eighth of the pool is the present's alone. */
+  public boolean hasRoomForLateFrames() {
+    return !pool.isNearlyFull();
+  }
+
+  /** Whether more frames of that run of a switch could make a report of it here. */
+  public boolean lacks(long epoch, int device, long incarnation) {
+    EpochReports reports = epochs.get(epoch);
+    return reports == null ? !closed.contains(epoch) : reports.lacks(device, incarnation);
+  }
+
+  /** What the frames of a backlog may take at once: a quarter of the pool. */
+  public long backfillBytes() {
+    return pool.limitBytes() / 4;
+  }
+
+  /**
+   * Whether frames take over a third of the pool. Spare copies of past epochs would then displace
+   * the only copies of others, and so would the rows of several merges at once.
+   */
+  public boolean isCrowded() {
+    return 3 * frameBytes > pool.limitBytes();
+  }
+
+  /**
+   * @param opens whether a frame of a past epoch that is not held is taken
+   * @param isPulled whether an epoch is evicted only for the last eighth of the pool
+   * @param leastWorthFirst the past epochs that are held, with the pulled ones last
+   */
+  public void cachePast(LongPredicate opens, LongPredicate isPulled, List<Long> leastWorthFirst) {
+    opensPast = opens;
+    this.isPulled = isPulled;
+    evictionOrder.clear();
+    evictionOrder.addAll(leastWorthFirst);
   }
 
   private EpochReports open(long epoch) {
@@ -145,7 +214,7 @@ public final class ReportStore {
     return LongOpenHashSet.toSet(serials.stream().mapToLong(BigInteger::longValue));
   }
 
-  /** The oldest epoch that gained a frame since the last call; Long.MAX_VALUE if none did. */
+  /** The oldest epoch that a switch has added to since the last call; Long.MAX_VALUE if none. */
   public long takeOldestArrival() {
     long oldest = oldestArrival;
     oldestArrival = Long.MAX_VALUE;
@@ -189,14 +258,18 @@ public final class ReportStore {
     return pool.limitBytes() / (2L * copies) - frameBytes;
   }
 
-  /**
-   * Makes room by dropping the oldest epoch, unless it is one that can still be on time. A late
-   * report of it can still extend its answers.
-   */
-  public void evictOldest() {
-    if (!epochs.isEmpty() && epochs.firstKey() < currentEpoch.getAsLong() - 1) {
-      evicted.increment();
-      drop(epochs.firstKey());
+  /** Drops as many bytes of past epochs as the pool is short of. */
+  public void evict() {
+    long shortBytes = pool.bytesBeyondLow();
+    while (shortBytes > 0
+        && !evictionOrder.isEmpty()
+        && (!isPulled.test(evictionOrder.element()) || pool.isNearlyFull())) {
+      EpochReports victim = epochs.get(evictionOrder.remove());
+      if (victim != null) {
+        shortBytes -= victim.arena().bytes();
+        evicted.increment();
+        drop(victim.epoch());
+      }
     }
   }
 

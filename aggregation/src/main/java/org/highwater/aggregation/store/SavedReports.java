@@ -73,7 +73,7 @@ public final class SavedReports {
     for (byte[] record : records) {
       ReplicatedFrame copy = ReplicatedFrame.read(record);
       if (!store.isRevoked(copy.certificate())) {
-        store.add(copy.device(), copy.incarnation(), copy.certificate(), copy.frame(), false);
+        store.restore(copy.device(), copy.incarnation(), copy.certificate(), copy.frame(), false);
       }
     }
     EpochReports reports = store.epochs().get(epoch);

@@ -86,6 +86,8 @@ public final class Windows {
     for (PlannedQuery query : queries.values()) {
       long next = log.firstUnpublishedEpoch(query.number());
       if (next > query.lastEpoch() || next == Long.MAX_VALUE) {
+        // Admission has given its memory to others, and it stays in the plan for up to an hour.
+        byQuery.remove(query.number());
         continue;
       }
       long state = stateOf(query, next);

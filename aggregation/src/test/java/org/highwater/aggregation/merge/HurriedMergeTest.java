@@ -53,6 +53,8 @@ class HurriedMergeTest {
   private final Queue<Runnable> work = new ArrayDeque<>();
   private final List<MergeMessage> sent = new ArrayList<>();
   private long nowMs = Epochs.closeMs(EPOCH);
+  private String switches = "0-2";
+  private boolean isRevision;
 
   @Test
   void withTimeToDecodeOnlyOneSwitchItTakesTheBusiest() {
@@ -67,6 +69,17 @@ class HurriedMergeTest {
     startMerge(1_000);
 
     assertThat(contributors()).isEqualTo("0-2");
+  }
+
+  /** Or it would improve nothing, and those reports would never be tried again. */
+  @Test
+  void aRevisionFailsIfAReportThatItWasGivenHasBeenDropped() {
+    switches = "0-3";
+    isRevision = true;
+
+    startMerge(0);
+
+    assertThat(sent).singleElement().matches(MergeMessage::hasFailed);
   }
 
   private String contributors() {
@@ -87,7 +100,8 @@ class HurriedMergeTest {
             .setEpoch(EPOCH)
             .setInitiator("a")
             .addParticipants("a")
-            .addSwitches(SwitchSets.write(DeviceSet.parse("0-2").toBitSet()))
+            .addSwitches(SwitchSets.write(DeviceSet.parse(switches).toBitSet()))
+            .setRevision(isRevision)
             .addQueries(1)
             .setGroups(1)
             .setWithinMs(withinMs);

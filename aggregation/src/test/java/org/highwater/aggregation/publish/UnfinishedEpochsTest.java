@@ -87,6 +87,25 @@ class UnfinishedEpochsTest {
   }
 
   @Test
+  void aReportThatTricklesInIsAwaitedBeyondTenMinutes() {
+    claimed = 100;
+    for (long epoch = 110; epoch <= 500; epoch += 10) {
+      runUntil(epoch, Service.REVISES);
+      unfinished.noteArrival(100);
+    }
+
+    assertThat(finishedBelow).isEqualTo(100);
+  }
+
+  @Test
+  void aRevisionThatWaitsForRoomOnTheDisksIsGivenUpAfterAnHour() {
+    claimed = 100;
+
+    assertThat(runUntil(819, Service.TAKES_REPORTS)).isEqualTo(100);
+    assertThat(runUntil(822, Service.TAKES_REPORTS)).isGreaterThan(100);
+  }
+
+  @Test
   void aSwitchThatOnlyDropsTheEpochsThatAreGivenUpGetsNoMoreTime() {
     for (long epoch = 101; epoch <= 500; epoch++) {
       claimed = Math.max(100, finishedBelow);

@@ -3,10 +3,11 @@ package org.highwater.aggregation.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.List;
 import org.highwater.aggregation.store.Arena;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.wire.codec.EpochNeeds;
+import org.highwater.wire.codec.EpochNeeds.Need;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.message.Downstream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ class FullStoreTest {
   }
 
   @Test
-  void aSwitchWhoseFrameFoundNoRoomIsAskedForItOnceWhenThereIsRoom() {
+  void aSwitchWhoseFrameFoundNoRoomIsAskedForItWhenThereIsRoomAndUntilItIsHeld() {
     cluster.run(100);
     Arena everything = new Arena(cluster.pools.get("a"));
     while (everything.take() != null) {
@@ -41,19 +42,23 @@ class FullStoreTest {
     }
     cluster.honest.receive(FuzzTargets.HONEST_FRAME);
     cluster.run(500);
-    assertThat(requestsToSendAgain()).isEmpty();
+    assertThat(lastNeed()).isEqualTo(Need.LATER);
 
     everything.release();
-    cluster.run(10_000);
-    assertThat(requestsToSendAgain()).hasSize(1);
-    assertThat(requestsToSendAgain().getFirst().getHeldList())
-        .allMatch(held -> held.getSequences().isEmpty());
+    cluster.run(5_000);
+    assertThat(lastNeed()).isEqualTo(Need.WANTED);
+
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+    cluster.run(500);
+    assertThat(lastNeed()).isIn(Need.HELD, Need.ANSWERED);
   }
 
-  private List<Downstream> requestsToSendAgain() {
+  private Need lastNeed() {
     return cluster.toHonest.stream()
         .map(message -> Messages.parseControl(message, Downstream.parser()))
-        .filter(Downstream::getSendAgain)
-        .toList();
+        .filter(message -> message.getNeedsCount() > 0)
+        .map(message -> new EpochNeeds(message).of(FuzzTargets.EPOCH))
+        .toList()
+        .getLast();
   }
 }

@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.EpochTrailer;
@@ -122,11 +124,45 @@ class ReportStoreTest {
     }
     assertThat(pool.usedBytes()).isEqualTo(LIMIT);
 
-    store.evictOldest();
-    store.evictOldest();
+    store.cachePast(_ -> true, _ -> false, List.of(EPOCH - 2));
+    store.evict();
+    store.evict();
 
     assertThat(store.epochs().keySet()).containsExactly(EPOCH - 1, EPOCH);
     assertThat(pool.usedBytes()).isLessThan(LIMIT);
+  }
+
+  @Test
+  void itEvictsAllThatThePresentIsShortOfAtOnceButAPulledEpochOnlyForTheLastEighth() {
+    for (int age = 2; age <= 6; age++) {
+      store.add(1, 1, frame(EPOCH - age, 0, true), true);
+    }
+    List<Long> order = List.of(EPOCH - 2, EPOCH - 3, EPOCH - 4, EPOCH - 5, EPOCH - 6);
+    store.cachePast(_ -> false, epoch -> epoch <= EPOCH - 4, order);
+    Arena present = new Arena(pool);
+    IntStream.range(0, 3).forEach(_ -> present.take());
+
+    store.evict();
+    assertThat(store.epochs().keySet()).containsExactly(EPOCH - 6, EPOCH - 5, EPOCH - 4);
+
+    present.take();
+    store.evict();
+    assertThat(store.epochs()).hasSize(3);
+
+    present.take();
+    store.evict();
+    assertThat(store.epochs().keySet()).containsExactly(EPOCH - 6, EPOCH - 5);
+  }
+
+  @Test
+  void aFrameOfAPastEpochThatNobodyAskedForDoesNotOpenIt() {
+    store.cachePast(epoch -> epoch == EPOCH - 3, _ -> false, List.of());
+
+    IntStream.rangeClosed(0, 4).forEach(age -> store.add(1, 1, frame(EPOCH - age, 0, true), true));
+
+    assertThat(store.epochs().keySet()).containsExactly(EPOCH - 3, EPOCH - 1, EPOCH);
+    assertThat(store.lacks(EPOCH - 2, 1, 1)).isTrue();
+    assertThat(store.lacks(EPOCH - 3, 1, 1)).isFalse();
   }
 
   @Test

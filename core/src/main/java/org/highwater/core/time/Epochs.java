@@ -13,6 +13,12 @@ public final class Epochs {
   /** The same for a switch that waits for a router's flow exports. */
   public static final int LATE_EXPORT_MS = 90_000;
 
+  /**
+   * A silent switch's reports are awaited this long. With a revision's time and a tick of the log,
+   * that is as long as a series' point may wait, which is 120 s.
+   */
+  public static final int LONGEST_CUT_MS = 90_000;
+
   /** A late report is in a revision within this long. */
   public static final int REVISION_MS = 10_000;
 

@@ -33,7 +33,7 @@ final class BacklogRun {
    */
   private static final int PATIENCE_MS = 720_000;
 
-  /** And so many times the faults' span more, which a switch at 80% of its uplink needs. */
+  /** And so many times the faults' span more, which a switch at 60% of its uplink needs. */
   private static final int BACKLOG_FACTOR = 4;
 
   private final long seed;
@@ -45,6 +45,7 @@ final class BacklogRun {
   private List<FaultKind> kinds = List.of();
   private final long firstFaultMs;
   private long nextMs;
+  private int backlogFactor = BACKLOG_FACTOR;
 
   BacklogRun(long seed, UnhealthyFleet fleet, @Nullable Consumer<String> narrator) {
     this.seed = seed;
@@ -86,6 +87,12 @@ final class BacklogRun {
     return this;
   }
 
+  /** For a switch that can spare only one part in so many of its uplink for a backlog. */
+  BacklogRun sparingOneIn(int parts) {
+    backlogFactor = parts;
+    return this;
+  }
+
   Simulation.Result finish() {
     Map<Promise, Long> checks = Map.of();
     List<String> violations = new ArrayList<>();
@@ -121,7 +128,7 @@ final class BacklogRun {
 
   private void runUntilCalm() {
     long spanMs = faults.endMs() - firstFaultMs;
-    long giveUpMs = faults.endMs() + PATIENCE_MS + BACKLOG_FACTOR * spanMs;
+    long giveUpMs = faults.endMs() + PATIENCE_MS + backlogFactor * spanMs;
     timeline.runUntil(faults.endMs());
     while (cluster.seen.firstRevisableEpoch() <= Epochs.at(faults.endMs())
         && timeline.nowMs() < giveUpMs) {

@@ -43,6 +43,7 @@ import org.highwater.state.store.Keys;
 import org.highwater.state.store.PaneTable;
 import org.highwater.state.store.Table;
 import org.highwater.state.store.Tables;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -396,8 +397,9 @@ public final class AnswerState {
   }
 
   /** Closes epochs to revisions, but never one that still lacks an answer. */
-  void finalizeEpochs(Plan plan, long nowMs, Tick tick, long firstUnrolledEpoch) {
-    long limit = Math.min(firstUnfinished(tick, nowMs), revisions.firstUnpublishedEpoch(plan));
+  void finalizeEpochs(Plan plan, long nowMs, Tick tick, long firstUnrolledEpoch, int wireVersion) {
+    long limit =
+        Math.min(firstUnfinished(tick, nowMs, wireVersion), revisions.firstUnpublishedEpoch(plan));
     long finalized = revisions.finalizedBelowEpoch();
     if (finalized != 0) {
       limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
@@ -411,17 +413,18 @@ public final class AnswerState {
     }
   }
 
-  private long firstUnfinished(Tick tick, long nowMs) {
+  private long firstUnfinished(Tick tick, long nowMs, int wireVersion) {
     long stated = tick.getFirstRevisableEpoch();
     if (!tick.getFinishesEpochs()) {
       return Math.min(
           firstActiveSince(nowMs - REVISABLE_MS), stated == 0 ? Long.MAX_VALUE : stated);
     }
-    // Only finished epochs expire, so a revision that waited for room for ever would never get any.
-    long keptMs = Math.max(tick.getRetentionMs(), Epochs.LONGEST_CLAIM_MS);
-    return Math.min(
-        Math.max(stated, firstActiveSince(nowMs - keptMs)),
-        Epochs.at(nowMs) - Epochs.revisableEpochs(0));
+    if (wireVersion == WireVersion.FIRST) {
+      // Such a log must be applied as its release did, which finished epochs by their age too.
+      long keptMs = Math.max(tick.getRetentionMs(), Epochs.LONGEST_CLAIM_MS);
+      stated = Math.max(stated, firstActiveSince(nowMs - keptMs));
+    }
+    return Math.min(stated, Epochs.at(nowMs) - Epochs.revisableEpochs(0));
   }
 
   /** The first unfinished epoch that closed, or got an answer, since then. */

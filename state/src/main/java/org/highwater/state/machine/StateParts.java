@@ -124,7 +124,12 @@ final class StateParts {
       return;
     }
     noteInstalled(tick.getNewSwitches());
-    answers.finalizeEpochs(queries.plan(), nowMs, tick, history.firstUnrolledEpoch(queries.all()));
+    answers.finalizeEpochs(
+        queries.plan(),
+        nowMs,
+        tick,
+        history.firstUnrolledEpoch(queries.all()),
+        cluster.wireVersion());
     history.expire(queries.all(), answers.finalizedBelowEpoch());
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {

@@ -37,7 +37,7 @@ import org.highwater.state.store.Tables;
 public final class Replica implements AutoCloseable {
   static final long START_MS = 1_800_000_000_000L;
   public static final long RETENTION_MS = 300_000;
-  private static final String ADMIN_HASH = "ab".repeat(32);
+  static final String ADMIN_HASH = "ab".repeat(32);
 
   final List<byte[]> commands = new ArrayList<>();
   public final ClusterState state;

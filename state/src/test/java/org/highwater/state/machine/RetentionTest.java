@@ -8,10 +8,14 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.Tick;
 import org.highwater.state.submit.Retention;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest {
   private static final long HOUR_MS = 3_600_000;
@@ -33,6 +37,33 @@ class RetentionTest {
       }
 
       assertThat(Epochs.at(replica.nowMs) - answers.oldestEpoch()).isBetween(26L, 30L);
+    }
+  }
+
+  /** A log of the earlier wire version is applied as its release applied it. */
+  @ParameterizedTest
+  @CsvSource({"9, true", "10, false"})
+  void anOutageThatOutlastsTheRetentionFinishesNoEpochThatTheLeaderKeepsOpen(
+      int wireVersion, boolean isFinished, @TempDir Path directory) throws IOException {
+    try (Replica replica = new Replica(directory)) {
+      SavedCluster.Builder cluster =
+          SavedCluster.newBuilder().setEnrolled("0-15").setWireVersion(wireVersion);
+      replica.apply(
+          Command.newBuilder()
+              .setForm(
+                  Form.newBuilder()
+                      .setUnixMs(replica.nowMs)
+                      .setAdminTokenSha256(Replica.ADMIN_HASH)
+                      .setCluster(cluster)));
+      replica.submit();
+      replica.run(4);
+      long open = Epochs.at(replica.nowMs) - 2;
+      replica.nowMs += 660_000;
+
+      Tick.Builder tick = Tick.newBuilder().setRetentionMs(600_000).setFinishesEpochs(true);
+      replica.apply(Command.newBuilder().setTick(tick.setFirstRevisableEpoch(open)));
+
+      assertThat(replica.state.answers().finalizedBelowEpoch() > open).isEqualTo(isFinished);
     }
   }
 

@@ -25,6 +25,7 @@ import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.SavedMember;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 
 /** Coordinators, switches, their network and their traffic, in sizes that the seed chooses. */
 public final class SimulatedCluster {
@@ -227,7 +228,10 @@ public final class SimulatedCluster {
   }
 
   private void form(long secret) {
-    SavedCluster.Builder members = SavedCluster.newBuilder().setEnrolled(enrolled().toString());
+    SavedCluster.Builder members =
+        SavedCluster.newBuilder()
+            .setEnrolled(enrolled().toString())
+            .setWireVersion(WireVersion.newest());
     coordinators.forEach(each -> members.addMembers(each.member()));
     Form.Builder form =
         Form.newBuilder().setSecret(secret).setAdminTokenSha256(TOKEN_SHA256).setCluster(members);

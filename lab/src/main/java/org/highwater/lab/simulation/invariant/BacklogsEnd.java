@@ -21,7 +21,8 @@ import org.highwater.lab.simulation.world.Timeline;
 /**
  * What an unhealthy fleet is owed, whatever its backlogs: every living switch is in every last
  * revision, current answers are whole and on time, epochs are finished, and memory stays flat. No
- * fault excuses a report, since none of them stops a switch.
+ * fault excuses a report, since none of them stops a switch. But the lagging switch has live input,
+ * and so makes no report while most voters' clocks differ from its own.
  */
 public final class BacklogsEnd implements Invariant {
   /** The run's calm end, whose two halves must need the same memory. */
@@ -76,7 +77,10 @@ public final class BacklogsEnd implements Invariant {
     long judgedBelow = Math.max(firstRevisable, lastFaultEpoch + 1);
     new FivePromises(run.history, new SimulatedTerms(run), findings)
         .checkNotLost(
-            answer -> answer.name.epoch() < judgedBelow ? fleet.living() : DeviceSet.EMPTY);
+            answer ->
+                answer.name.epoch() < judgedBelow
+                    ? owedTo(answer.name.epoch(), run)
+                    : DeviceSet.EMPTY);
     run.history.forEachAnsweredEpoch(
         (epoch, firsts) -> {
           checkPresent(run, epoch, firsts, findings);
@@ -95,6 +99,16 @@ public final class BacklogsEnd implements Invariant {
     run.faults.all().stream()
         .filter(fault -> fault.kind() == FaultKind.PAUSE_COORDINATOR)
         .forEach(pause -> checkHome(run, pause, findings));
+  }
+
+  private DeviceSet owedTo(long epoch, Evidence run) {
+    long sealedMs = Epochs.closeMs(epoch) + UnhealthyFleet.LAG_MS;
+    boolean doubtsItsClock =
+        run.faults.during(sealedMs - Epochs.LENGTH_MS, sealedMs).stream()
+            .map(Fault::kind)
+            .anyMatch(
+                kind -> kind == FaultKind.SLOW_VOTER_CLOCKS || kind == FaultKind.FAST_VOTER_CLOCKS);
+    return doubtsItsClock ? fleet.healthy() : fleet.living();
   }
 
   /**

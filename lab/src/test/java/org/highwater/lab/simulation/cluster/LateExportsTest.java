@@ -66,9 +66,15 @@ class LateExportsTest {
   }
 
   @Test
-  void aFleetThatStatesNoLongWaitKeepsNoEpochForOne() {
+  void aSwitchThatIsAMinuteBehindIsInARevisionOfEveryEpochThoughItStatesNoWait() {
     delayExports(72_000, 0);
-    timeline.runUntil(Epochs.closeMs(LAST_EPOCH) + 100_000);
+    assertRevisedWithin(72_000 + 10_000);
+  }
+
+  @Test
+  void aSwitchThatIsMinutesBehindAndStatesNoWaitKeepsNoEpochOpenForThatLong() {
+    delayExports(200_000, 0);
+    timeline.runUntil(Epochs.closeMs(LAST_EPOCH) + 230_000);
     assertThat(cluster.seen.revisions(1, LAST_EPOCH)).hasSize(1);
     assertThat(cluster.seen.plan().queries()).allMatch(each -> each.lastEpoch() > LAST_EPOCH + 2);
   }

@@ -1209,10 +1209,53 @@ class OutagesTest {
     submit("src_ip");
     timeline.runUntil(Epochs.startMs(EPOCH));
     cluster.network.crash(cluster.switches.get(0), false);
-    timeline.runUntil(Epochs.closeMs(EPOCH) + 39_000);
+    timeline.runUntil(Epochs.startMs(EPOCH) + 99_000);
     assertThat(cluster.coordinators).noneMatch(each -> each.hasFinished(EPOCH));
-    timeline.runUntil(Epochs.closeMs(EPOCH) + 47_000);
+    timeline.runUntil(Epochs.startMs(EPOCH) + 107_000);
     assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(EPOCH));
+
+    // Its claim has ended, so later epochs have only the time that any late report gets.
+    long later = EPOCH + 20;
+    timeline.runUntil(Epochs.closeMs(later) + 39_000);
+    assertThat(cluster.coordinators).noneMatch(each -> each.hasFinished(later));
+    timeline.runUntil(Epochs.closeMs(later) + 47_000);
+    assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(later));
+  }
+
+  @Test
+  void aSwitchThatDiesWhileACoordinatorIsDownKeepsNoEpochOpenForLonger() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    cluster.network.crash(cluster.coordinatorHosts().get(2), false);
+    timeline.runUntil(Epochs.startMs(EPOCH + 2));
+
+    cluster.network.crash(cluster.switches.get(0), false);
+
+    timeline.runUntil(Epochs.startMs(EPOCH + 2) + 107_000);
+    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasFinished(EPOCH + 2));
+  }
+
+  @Test
+  void aCancelledWindowGivesItsMemoryBackThoughItsEpochsAreOpen() {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'window_seconds': 60");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    cutOffUntil(0, Epochs.startMs(EPOCH + 8));
+    timeline.runUntil(Epochs.startMs(EPOCH + 2));
+    assertThat(windowBytes()).isPositive();
+
+    commit(Command.newBuilder().setCancel(1));
+
+    timeline.runUntil(Epochs.startMs(EPOCH + 7));
+    assertThat(windowBytes()).isZero();
+    timeline.runUntil(Epochs.startMs(EPOCH + 11));
+    assertThat(missingFrom(EPOCH, EPOCH + 1)).isEmpty();
+  }
+
+  private double windowBytes() {
+    return cluster.seen.metrics.stream()
+        .mapToDouble(each -> each.get("highwater.windows.memory").gauge().value())
+        .sum();
   }
 
   @Test

@@ -1,0 +1,19 @@
+# F-3501. Resent epochs filled the pool, and current answers lacked healthy switches
+
+**Fixed.** Found by a model that tested the limits of memory and backlog and had not written it, on real processes.
+
+## How it showed
+
+All coordinators were down for 235 s, and one of 121 switches was dead. For over a minute after the restart, 12 of 14 first answers lacked up to 98 healthy switches, and 74,516 frames were sent again. At full size, current answers lacked 3,317 of 4,000 switches (V-3002).
+
+## Cause
+
+A switch sent again every open epoch that the view did not hold, needed or not. Each such frame reopened an evicted epoch. Eviction took one epoch a tick, the oldest, which was one of those empty ones. The frames that found no room had the switch start over.
+
+## Fix
+
+A late frame is sent only if its home asks for it, and opens no epoch otherwise. Eviction goes by bytes, and the present may take the whole pool ([the design](../owed-reports.md)).
+
+## Test
+
+`ReportStoreTest.aFrameOfAPastEpochThatNobodyAskedForDoesNotOpenIt`, `itEvictsAllThatThePresentIsShortOfAtOnceButAPulledEpochOnlyForTheLastEighth`, and `SendBufferTest.aLateReportWaitsUntilItIsAskedForAndIsOwedMeanwhile`. The simulation did not show the collapse, even before the fix; the tester's case on real processes did, and now passes.

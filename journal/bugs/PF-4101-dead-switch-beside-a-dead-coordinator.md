@@ -1,0 +1,19 @@
+# PF-4101. A switch that died while a coordinator was down stopped every series for ten minutes
+
+**Fixed.** Found by a model that tested the promises under faults and had not written it, on real processes.
+
+## How it showed
+
+One follower was killed, and 20 s later one switch. That minute's point came 553 s after its end, where 120 s are promised.
+
+## Cause
+
+Any switch that vanished while any coordinator was out of reach was taken to be cut off with it.
+
+## Fix
+
+Only a switch that falls silent within 10 s of a coordinator's going is, and only until that coordinator is back. A switch and a coordinator that die together still look like a site's cut, and hold their epochs for ten minutes. So do a dead switch and a dead coordinator when all the others restart.
+
+## Test
+
+`OutagesTest.aSwitchThatDiesWhileACoordinatorIsDownKeepsNoEpochOpenForLonger`, and `OwedReportsTest`.
