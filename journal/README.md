@@ -129,6 +129,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [Counted losses in the bound](counted-losses.md), and [sampling rates counted apart](sampling-rates-apart.md)
 - [sFlow against its own numbers and counters](sflow-checks.md)
 - [Stated facts about flows](stated-facts-about-flows.md)
+- [Which records a sampling rate covers](scopes-of-rates.md)
 - [Samples are placed by their ports, and the core is listed](sflow-directions-and-edges.md)
 - [A live pipe takes only Highwater's own capture](only-our-capture-in-a-pipe.md)
 - [Stolen keys, floods and switches that lie](hostile-input.md)

@@ -83,7 +83,7 @@ These are `source_delay_ms` on live veth pairs, with one coordinator and three s
 All 14 first answers had all three switches, and were published 89 to 143 ms after the close. What stands in the way is the 20 ms of judgement, which is paid three times, and the blocks' 50 ms, which buys 38 s of a pause.
 
 The fixed wait did cover two cases for half a second more. One is the first drops of a driver that counts received frames at once, reads its drops by a timer, and ignores the request for fresh counts. Such timers run every second or two, so it caught a quarter to a half of those.
-The other is a processor that stands still between one frame's timestamp and its ring. That frame counts in the next epoch, or makes that one `missing` if it was stamped over 250 ms before the close.
+The other is a processor that stands still between one frame's timestamp and its ring. That frame counts in the next epoch, or makes that one `missing` if it was stamped over 250 ms before the close. Both have [since been closed](bugs/K-3012-a-quick-seal-missed-late-news.md).
 
 ## Speed
 

@@ -5,3 +5,4 @@ coordinators: ["hw1.example.net:8403", "hw2.example.net:8403", "hw3.example.net:
 source:
   from: ipfix://127.0.0.1:4739
   # Unless the exporter states them, add sampling_rate and active_timeout_ms.
+  # 'highwater source check' prints those, and any other facts that it needs.

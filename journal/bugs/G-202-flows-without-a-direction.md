@@ -20,4 +20,9 @@ A record with an output port and no direction needs `samples_packets_once`. A mo
 
 ## Cost
 
-One more line for Junos, some IOS XE records and routers that export NetFlow v5. A template with neither element is still believed, which is a stated limit.
+One more line for Junos, some IOS XE records and routers that export NetFlow v5. 
+## Records with neither element
+
+The first fix still believed those, and a model that reviewed the record called that a bug. They now need the fact too (`StatedFactsTest.flowsWithNeitherADirectionNorAnOutputCountOnlyIfPacketsAreStatedToBeMeteredOnce`).
+Two kinds of exporter are exempt, since they forward nothing: a known probe, and a program on loopback whose records name no port at all. Loopback is already exempt from stating `streams` and `edge_interfaces`. A router whose portless records are relayed to loopback is still believed.
+Looking for repeated records was considered, and dropped: nProbe and others send like records for one key when they are healthy.

@@ -1,5 +1,12 @@
 # G-231. A stale `sampling_rate` was believed before the router's first options
 
+**Fixed,** at the second attempt. A model that tested the input showed that it remained on a first start, and whenever options came seldom: 6 of 6 answers were ten times too high in each.
+Now `sampling_rate` stands by itself only if it is 1 or the operator adds `sends_no_sampling_rate`, and otherwise an epoch needs the router's own statement after its close. [The design](../scopes-of-rates.md) has the options, the cost and what remains.
+`StatedFactsTest.anUntrueRateScalesNothingOnAFirstStart` and `aConfiguredRateHidesNoChangeBetweenOptionsThatComeSeldom` show it. They, and tests in `ExportGapsTest`, `LongTimeoutsTest` and `ExportSurveyTest`, replace those that expected the setting to be believed.
+The log of doubtful epochs also named too few after a second sampler's refutation (K-3011). It now goes by how long each epoch's flows lasted.
+
+## The first attempt
+
 A model that had not written the code gave a real switch `sampling_rate: 1000`. Its scripted router sampled 1 in 100, and first said so 75 s later. All 4 answers were `ok` and ten times too high, as at `2fe60105`.
 
 An epoch waited only for the repeat of a statement, and a switch that has just started has none. It now waits for up to 62 s after the first record, wherever it has a reason to expect options with a rate:
@@ -7,14 +14,14 @@ An epoch waited only for the repeat of a statement, and a switch that has just s
 - A template announces them.
 - An earlier run heard them. The `.streams` file says so, and also whether they contradicted the configured rate. A refuted rate stays refuted, however seldom options come, until the setting or the router changes.
 
-## What remains a limit
+## What that left
 
 On its very first start, a switch believes `sampling_rate` of a router that has not yet mentioned rates. That is a stated fact which nothing has refuted.
 
 We tried waiting for every configured rate above 1, which covers that case if the options come within a minute. It makes every healthy router without options `missing` from its first minute's first answers, and 14 cases that expect earlier answers failed. So we dropped it.
 The marked test that demanded it is replaced by `aRestartedSwitchWaitsForTheOptionsOfARouterThatHasSentThemBefore`, which asks less: its switch has run before. Another test of `StatedFactsTest` states the limit.
 
-## Why no wait can remove it
+## Why no wait alone can remove it
 
 Take a switch on its first start, with `sampling_rate: 1000`, and any time T by which it promises an epoch's answer.
 

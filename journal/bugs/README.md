@@ -95,6 +95,23 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-38](I-38-flows-only-from-egress.md). With `edge_interfaces`, flows that were exported only on egress were left out
 - [I-39](I-39-captures-on-the-any-device.md). Captures on Linux's `any` device lost traffic
 - [I-40](I-40-pcapng-without-directions.md). dumpcap's outgoing packets count as having entered
+- [I-3301](I-3301-another-domains-rate.md). One domain's sampling rate was applied to another
+- [I-3302](I-3302-a-rate-ignored-its-scope.md). A sampling rate ignored its scope
+- [I-3303](I-3303-refuted-rate-after-a-restart.md). A refuted `sampling_rate` was believed after a restart
+- [I-3304](I-3304-deltas-of-zero.md). A record with deltas of 0 was dropped, whatever else it counted
+- [I-3305](I-3305-replies-lost-their-times.md). A biflow's replies lost their own times
+- [I-3306](I-3306-replies-by-an-unlisted-port.md). Replies that entered by an unlisted port vanished
+- [I-3307](I-3307-wrapped-count-of-jumbos.md). A wrapped count of jumbo packets was believed
+- [I-3308](I-3308-a-piped-captures-clock.md). A piped capture's clock was hardly checked
+- [I-3309](I-3309-a-false-ip-length.md). One false IP length removed an sFlow router
+- [I-3310](I-3310-busy-router-both-ways.md). A busy router that metered both ways dropped out
+- [I-3311](I-3311-start-and-duration.md). A start with a duration was not read
+- [I-3312](I-3312-source-check-stopped-at-256.md). `source check` stopped at 256 routers in silence
+- [I-3313](I-3313-an-impossible-record-counted.md). A record that was known to be impossible still counted
+- [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
+- [G-222](G-222-unreadable-records-from-the-core.md). Records without addresses from a core port made a router missing
+- [K-3012](K-3012-a-quick-seal-missed-late-news.md). A capture's quick seal missed late drops and late frames
+- [K-3020](K-3020-xdp-before-the-state-check.md). A switch attached its XDP program before it checked its state directory
 
 ## The switch
 

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * authority has signed. It keeps the latter across restarts, in a file that is written in the
  * background, so that a slow disk delays no report.
  */
-final class KnownRevocations {
+public final class KnownRevocations {
   private static final Logger LOG = LoggerFactory.getLogger(KnownRevocations.class);
 
   /** Chosen by judgement. */
@@ -55,13 +55,26 @@ final class KnownRevocations {
               isGenuine,
               RevocationFile.read(file, line -> LOG.warn("A line of {} is damaged", file)),
               () -> saveAfter(0));
+    } catch (IOException e) {
+      throw cannotKeep(file, e);
+    }
+    checkWritable(file);
+  }
+
+  /** Throws, with the line for the operator, unless this file could be written. */
+  public static void checkWritable(Path file) throws IOException {
+    try {
       Files.delete(Files.writeString(file.resolveSibling(file.getFileName() + ".probe"), "\n"));
     } catch (IOException e) {
-      throw new IOException(
-          "cannot keep revoked certificates in %s (%s). Set STATE_DIRECTORY to a writable folder"
-              .formatted(file, e),
-          e);
+      throw cannotKeep(file, e);
     }
+  }
+
+  private static IOException cannotKeep(Path file, IOException cause) {
+    return new IOException(
+        "cannot keep revoked certificates in %s (%s). Set STATE_DIRECTORY to a writable folder"
+            .formatted(file, cause),
+        cause);
   }
 
   Revocations heard() {

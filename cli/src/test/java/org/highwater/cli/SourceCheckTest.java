@@ -88,16 +88,22 @@ class SourceCheckTest {
     assertThat(out.toString())
         .contains("entered by [7]", "families: [ipv4]", "sampling_rate", "active_timeout_ms");
     String yaml = out.toString();
-    for (String fact : List.of("streams: 1", "edge_interfaces: all", "active_timeout_ms: 9000")) {
+    for (String fact :
+        List.of(
+            "streams: 1",
+            "edge_interfaces: all",
+            "active_timeout_ms: 9000",
+            "sampling_rate: 100",
+            "sends_no_sampling_rate: true")) {
       String unfilled = yaml;
       assertThatThrownBy(() -> load(unfilled)).isInstanceOf(ConfigException.class);
-      yaml = yaml.replace(fact.split(" ", -1)[0] + " FILL_IN", fact);
+      yaml = yaml.replace(" " + fact.split(" ", -1)[0] + " FILL_IN", " " + fact);
     }
     SourceOptions.Exports exports = load(yaml).options().exports();
     assertThat(exports.streams()).isEqualTo(1);
     assertThat(exports.exporters()).containsExactly("127.0.0.1");
     assertThat(exports.ipv4Only()).isFalse();
-    assertThat(exports.samplingRate()).isZero();
+    assertThat(exports.samplingRate()).isEqualTo(100);
   }
 
   @Test

@@ -13,7 +13,6 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.capture.Capture;
-import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.ReadBuffer;
@@ -41,6 +40,12 @@ import org.jspecify.annotations.Nullable;
  * epoch before it was idle.
  */
 final class PipedTrace implements RecordSource {
+  /**
+   * A backlog is read late too, but it ends, and a wrong clock does not. This allows for the error
+   * of clocks, for statistics that trail their capture's clock, and for the way here.
+   */
+  private static final int LONGEST_LAG_MS = 2 * TimeBudget.CLOCK_ERROR_MS + UNCOUNTED_MS;
+
   /** What the reading thread has decoded, and not yet passed on. */
   private static final class Decoded {
     final RecordBatch batch = new RecordBatch();
@@ -90,6 +95,9 @@ final class PipedTrace implements RecordSource {
 
   /** Its drivers have counted the drops before this time. */
   private long countedMs;
+
+  /** The latest of its times that was read soon after, which shows that its clock is not behind. */
+  private long punctualMs;
 
   PipedTrace(String name, SourceOptions options, Clock clock) {
     this.options = options;
@@ -148,14 +156,18 @@ final class PipedTrace implements RecordSource {
     if (!live
         || epoch <= firstEpoch
         || losses.hasGap(epoch)
-        || losses.isSettled(epoch, accountedMs, countedMs)) {
+        || (losses.isSettled(epoch, accountedMs, countedMs) && punctualMs >= closeMs)) {
       return true;
     }
     if (isWriting() && clock.unixMs() < closeMs + GIVE_UP_MS) {
       return false;
     }
-    counters.add(Counter.PIPE_SILENCES);
-    losses.gap(Counter.PIPE_SILENCES, closeMs - 1, closeMs - 1);
+    Counter why =
+        isWriting() && losses.isSettled(epoch, accountedMs, countedMs)
+            ? Counter.EXPORTER_CLOCK_WRONG
+            : Counter.PIPE_SILENCES;
+    counters.add(why);
+    losses.gap(why, closeMs - 1, closeMs - 1);
     return true;
   }
 
@@ -178,6 +190,7 @@ final class PipedTrace implements RecordSource {
     losses.clear();
     accountedMs = 0;
     countedMs = 0;
+    punctualMs = 0;
     latestMs = 0;
     passedMs = 0;
     promisedMs = 0;
@@ -344,6 +357,12 @@ final class PipedTrace implements RecordSource {
       // The capture of an earlier release does not say.
       countedMs = decoded.countedMs > 0 ? decoded.countedMs : accountedMs - UNCOUNTED_MS;
       sawWriterAt(accountedMs);
+      // A capture holds its statistics back while it waits for a driver's counts.
+      int heldMs =
+          decoded.countedMs > 0 && accountedMs - countedMs >= UNCOUNTED_MS
+              ? CaptureLosses.CARD_LAG_MS - UNCOUNTED_MS
+              : 0;
+      punctualMs = nowMs - accountedMs <= LONGEST_LAG_MS + heldMs ? accountedMs : punctualMs;
     }
     batch.size = 0;
     decoded.skippedMs = 0;
@@ -357,7 +376,7 @@ final class PipedTrace implements RecordSource {
   }
 
   private boolean isEarly(long timeMs, long nowMs) {
-    return live && timeMs > nowMs + Collector.MAX_SKEW_MS;
+    return live && timeMs > nowMs + TimeBudget.CLOCK_ERROR_MS;
   }
 
   /** Marks what a record's time shows to be lost, and says whether to keep the record. */
@@ -390,6 +409,8 @@ final class PipedTrace implements RecordSource {
           "records are out of order across an epoch's close; sort the trace, or have the capturing host's clock slewed";
       case PIPE_SILENCES ->
           "nothing shows that the writer has passed the epoch's end; it has stalled or ended, or its host's clock is wrong";
+      case EXPORTER_CLOCK_WRONG ->
+          "the capture's times stay over a second behind this host's; set both clocks by NTP, or give the pipe and the switch more capacity";
       case CAPTURE_RESTARTS ->
           "the capture stopped and began again, and saw nothing meanwhile; see its own log";
       case FRAMES_UNKNOWN_LINK ->

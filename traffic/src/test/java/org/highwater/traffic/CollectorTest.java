@@ -133,7 +133,7 @@ class CollectorTest extends DrivenCollector {
   @Test
   void whatCannotBeCountedSpoilsTheOpenEpoch() {
     byte[] sampled = template(257, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 34, 2, 161, 1);
-    byte[] timeless = template(257, 152, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 10, 2, 161, 1);
+    byte[] timeless = template(257, 258, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 10, 2, 161, 1);
     byte[] endOnly = template(257, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 10, 2, 5, 1);
     assertSpoils("records_without_start", message(1, 1, endOnly, set(257, timed(8_000, 0))));
     byte[] byMac = template(257, 56, 6, 2, 4, 1, 4);

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +50,10 @@ abstract class DrivenCollector {
 
   final Set<StatedFact> facts = EnumSet.noneOf(StatedFact.class);
 
+  // Two facts that the operator of most of these routers of flows has stated.
+  boolean metersOnlyIngress = true;
+  boolean sendsNoRate = true;
+
   Counters counters;
   Collector collector;
   List<Row> given;
@@ -72,6 +77,13 @@ abstract class DrivenCollector {
 
   void start(KnownStreams known) {
     List<Prefix> allowed = List.of(new Prefix(false, 0, 0xc0000200L, 24));
+    Set<StatedFact> stated = new HashSet<>(facts);
+    if (protocol == Protocol.FLOWS && metersOnlyIngress) {
+      stated.add(StatedFact.SAMPLES_PACKETS_ONCE);
+    }
+    if (sendsNoRate) {
+      stated.add(StatedFact.SENDS_NO_SAMPLING_RATE);
+    }
     counters = new Counters();
     collector =
         new Collector(
@@ -92,7 +104,7 @@ abstract class DrivenCollector {
                 streams,
                 ipv4Only,
                 false,
-                Set.copyOf(facts)),
+                stated),
             known,
             counters,
             0);

@@ -117,9 +117,7 @@ class EdgeListTest {
     @ParameterizedTest
     @CsvSource({"3, true", "0x40000102, true", "3, false", "0x40000102, false"})
     void aListedBundlesPacketsMayLeaveAtTheEdgeOrBeDiscarded(int output, boolean polled) {
-      if (!polled) {
-        facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
-      }
+      facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
       run(
           "100 1 3",
           1,

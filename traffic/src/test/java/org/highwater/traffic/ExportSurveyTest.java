@@ -77,7 +77,7 @@ class ExportSurveyTest extends ScriptedRouter {
   }
 
   @Test
-  void aRateThatIsStatedEveryTenMinutesIsPromised() {
+  void aRateThatIsStatedEveryTenMinutesMustBeStatedMoreOften() {
     run(
         100,
         ms -> {
@@ -87,8 +87,8 @@ class ExportSurveyTest extends ScriptedRouter {
           export(1, FLOWS, flow(VICTIM, 1));
         });
     assertThat(advice().yaml())
-        .contains("Write 1000", "\n  sampling_rate: FILL_IN")
-        .doesNotContain("TO FIX");
+        .contains("TO FIX: exporter_rate_unconfirmed")
+        .doesNotContain("sampling_rate: FILL_IN");
   }
 
   @Test
@@ -256,5 +256,25 @@ class ExportSurveyTest extends ScriptedRouter {
       send(ms, agent.flush(ms).getFirst());
     }
     assertThat(advice().yaml()).doesNotContain("samples_packets_once", "TO FIX");
+  }
+
+  @Test
+  void aRouterThatStatesNoRateIsAskedWhetherItEverSendsOne() {
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1)));
+
+    assertThat(advice().yaml())
+        .contains("\n  sampling_rate: FILL_IN", "\n  sends_no_sampling_rate: FILL_IN");
+  }
+
+  @Test
+  void aFullCollectorsRoutersAreAllCheckedAndAnyBeyondTheLimitAreNotLeftOutInSilence() {
+    for (int each = 0; each <= ExportSurvey.MAX_ROUTERS; each++) {
+      assertThat(survey.leftOut()).isEmpty();
+      router = new InetSocketAddress("10.0.%d.%d".formatted(each / 256, each % 256), 999);
+      export(1, FLOWS, flow(VICTIM, 1));
+    }
+
+    assertThat(survey.advice()).hasSizeGreaterThanOrEqualTo(1_000);
+    assertThat(survey.leftOut()).contains(router.getAddress());
   }
 }

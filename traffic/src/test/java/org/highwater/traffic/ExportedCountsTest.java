@@ -83,8 +83,12 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   @Test
-  void anInterfaceTakesTheRateOfAnotherIfThatIsAlsoThePromisedOne() {
+  void anInterfaceTakesTheRateOfAnotherOnlyIfThatIsPromisedAndAllMonitorsSample() {
     samplingRate = 100;
+    exportEverySecond(2, ms -> join(rate(INTERFACE, 1, 100), packet(256, ms, 100, INTERFACE, 2)));
+    assertThat(collector.isComplete(EPOCH)).isFalse();
+
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     exportEverySecond(2, ms -> join(rate(INTERFACE, 1, 100), packet(256, ms, 100, INTERFACE, 2)));
     assertCounted(500);
   }
@@ -107,6 +111,7 @@ class ExportedCountsTest extends DrivenCollector {
   @ParameterizedTest
   @CsvSource({"48, 1000", "210, 1000", "48, 100", "210, 100"})
   void aPromiseDoesNotOutliveTheStatedRateWhereTemplatesNameSamplers(int element, int stated) {
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     samplingRate = 100;
     byte[] idle = template(257, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, SAMPLER, 4);
     exportEverySecond(

@@ -182,7 +182,7 @@ class LiveSourcesIT {
       assertThat(source.quality(2).complete()).isTrue();
 
       // Too little ahead to be dropped, this one makes the switch seal before the last is read.
-      nowMs = 14_200;
+      nowMs = 14_800;
       pipe.write(Octets.join(packetAt(15_000, TCP_V4), packetAt(14_000, TCP_V4)));
       readUntil(source, () -> given.size() == 5);
       assertThat(source.quality(2).complete()).isFalse();

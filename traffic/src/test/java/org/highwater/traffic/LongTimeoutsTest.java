@@ -82,13 +82,32 @@ class LongTimeoutsTest extends ScriptedRouter {
   }
 
   @Test
-  void aRateThatIsStatedEveryTenMinutesMustBePromised() {
+  void aRateThatIsStatedEveryTenMinutesConfirmsNoEpochBetweenThoughItIsPromised() {
     optionsMs = 600_000;
     route(300, ms -> 100);
     assertMissing(30, "exporter_rate_unconfirmed");
     samplingRate = 100;
     route(300, ms -> 100);
-    assertHasTheSteadyFlow(30, 100);
+    assertMissing(30, "exporter_rate_unconfirmed");
+  }
+
+  /** Options at 120 s confirm a flow of 67 to 127 s, and those at 180 s come too late for some. */
+  @Test
+  void theEpochsWhoseLongFlowsRestedOnARefutedSettingAreNamed() {
+    optionsMs = 60_000;
+    samplingRate = 100;
+    route(200, ms -> ms < 122_000 ? 100 : 1_000);
+
+    assertThat(counters.snapshot()).containsEntry("sampling_rate_refuted", 1L);
+  }
+
+  @Test
+  void withOptionsOnceAMinuteThatAgreeWithTheSettingARouterIsInEveryEpoch() {
+    optionsMs = 60_000;
+    samplingRate = 100;
+    route(450, ms -> 100);
+
+    LongStream.range(2, 70).forEach(epoch -> assertHasTheSteadyFlow(epoch, 100));
   }
 
   @Test

@@ -281,6 +281,7 @@ class MiscountingExportersTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"4, 2900000", "8, 9000000"})
   void aCountOfBytesThatCannotHaveWrappedIsExact(int width, long packets) {
+    maxPacketBytes = 1_500;
     byte[] bytes = Octets.big().ints(width, 68 * packets).bytes();
     run(
         30,

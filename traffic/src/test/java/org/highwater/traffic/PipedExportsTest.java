@@ -9,6 +9,7 @@ import java.util.Set;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.SourceOptions.Exports;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.decode.UnsuitableInputException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,17 @@ class PipedExportsTest extends DrivenPipe {
             List.of(),
             delayMs,
             8_192,
-            new Exports(List.of(), false, 1, 0, false, 9_216, 1, 0, false, Set.of())));
+            new Exports(
+                List.of(),
+                false,
+                1,
+                0,
+                false,
+                9_216,
+                1,
+                0,
+                false,
+                Set.of(StatedFact.SAMPLES_PACKETS_ONCE))));
     plainAt(1, 1_000);
   }
 

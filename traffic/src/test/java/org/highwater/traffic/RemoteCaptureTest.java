@@ -10,16 +10,20 @@ import org.highwater.traffic.capture.Frame;
 import org.highwater.traffic.capture.PcapngWriter;
 import org.highwater.traffic.decode.Counter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A switch learns from the pcapng of {@code highwater capture} all that the capture knows. */
 class RemoteCaptureTest extends DrivenPipe {
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private final PcapngWriter capture = new PcapngWriter(output, List.of("eth1", "eth2"));
 
+  private long clockErrorMs;
+
   private void accountUntil(long untilMs) throws Exception {
     for (long ms = nowMs; ms <= untilMs; ms += 500) {
       nowMs = ms;
-      capture.accounted(ms - 50);
+      capture.accounted(Math.max(1, ms - 50 + clockErrorMs));
       write(output.toByteArray());
       output.reset();
       awaitReader();
@@ -111,5 +115,28 @@ class RemoteCaptureTest extends DrivenPipe {
     accountUntil(11_000);
     readUntil(() -> isSealedWhole(1));
     assertThat(source.quality(1).loss().dropped().bytes()).isGreaterThanOrEqualTo(120_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, false", "250, true", "-250, true", "-2000, false", "-20000, false"})
+  void aCaptureCountsOnlyIfItsHostsClockAgrees(long errorMs, boolean counts) throws Exception {
+    clockErrorMs = errorMs;
+
+    for (long ms = 1_000; ms <= 45_000; ms += 500) {
+      accountUntil(ms);
+      source.completeUntilMs(nowMs);
+    }
+
+    assertThat(isSealedWhole(1)).isEqualTo(counts);
+  }
+
+  @Test
+  void aBacklogIsNotTakenForAWrongClock() throws Exception {
+    accountUntil(6_000);
+    nowMs = 20_000;
+    capture.accounted(12_000);
+    accountUntil(20_000);
+
+    assertThat(isSealedWhole(1)).isTrue();
   }
 }

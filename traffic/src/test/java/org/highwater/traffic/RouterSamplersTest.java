@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.util.function.LongConsumer;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,7 +90,7 @@ class RouterSamplersTest extends ScriptedRouter {
   }
 
   @Test
-  void aLineCardMaySpeakForTheWholeSystem() {
+  void aLineCardWithTrafficDoesNotSpeakForAnotherThoughItsScopeIsTheSystem() {
     netflow = true;
     run(
         40,
@@ -98,7 +99,7 @@ class RouterSamplersTest extends ScriptedRouter {
           export(1, FLOWS, flow(OTHER, 1).with(SAMPLER, 1));
           export(2, FLOWS, flow(VICTIM, 1).with(SAMPLER, 1));
         });
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(500);
+    assertMissing(EPOCH, "records_unknown_rate");
   }
 
   @Test
@@ -213,5 +214,88 @@ class RouterSamplersTest extends ScriptedRouter {
     samplingRate = 1_000;
     run(40, ms -> export(1, FLOWS, flow(VICTIM, 1).with(RATE, Integer.reverseBytes(1_000))));
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  /** The scope is a process, a point, a card, a port of it, a VRF or a family. */
+  @ParameterizedTest
+  @ValueSource(ints = {143, 138, LINE_CARD, 142, 234, 60})
+  void aRateCoversOnlyTheRecordsThatMatchItsScope(int scope) {
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    for (int statedScopes = 1; statedScopes <= 2; statedScopes++) {
+      boolean statesBoth = statedScopes == 2;
+      run(
+          40,
+          ms -> {
+            export(1, OPTIONS, about(scope, 4).with(RATE, 1_000));
+            if (statesBoth) {
+              export(1, OPTIONS, about(scope, 6).with(RATE, 10));
+            }
+            export(1, FLOWS, flow(OTHER, 1).with(scope, 4), flow(VICTIM, 1).with(scope, 6));
+          });
+      assertThat(collector.isComplete(EPOCH)).isEqualTo(statesBoth);
+    }
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(50_000);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(500);
+  }
+
+  /** The records name no process or card, and the element 95, an application, is not read. */
+  @ParameterizedTest
+  @ValueSource(ints = {143, LINE_CARD, 95})
+  void aScopeThatCannotBeMatchedCoversRecordsOnlyIfAllMonitorsSample(int scope) {
+    LongConsumer script =
+        ms -> {
+          export(1, OPTIONS, about(scope, 4).with(RATE, 1_000));
+          export(1, FLOWS, flow(VICTIM, 1));
+        };
+    run(40, script);
+    assertMissing(EPOCH, "records_without_sampler");
+
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    run(40, script);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 0", "false, 1000"})
+  void aDomainWithTrafficLendsItsRateToNoOther(boolean v9, int promised) {
+    netflow = v9;
+    samplingRate = promised;
+    run(
+        110,
+        ms -> {
+          export(1, OPTIONS, about(v9 ? SYSTEM : 144, 2).with(130, 1).with(RATE, 1_000));
+          export(1, FLOWS, flow(OTHER, 1));
+          export(2, FLOWS, flow(VICTIM, 1));
+        });
+    assertMissing(2, promised == 0 ? "records_unknown_rate" : "exporter_rate_unconfirmed");
+  }
+
+  /** At 10 s it restarts with the addresses in the other order, and its first datagram is lost. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "false, 80", "true, 80"})
+  void aTemplateEndsWithItsExportersRun(boolean v9, int lostDatagrams) {
+    netflow = v9;
+    samplingRate = 1;
+    run(
+        60,
+        ms -> {
+          if (ms < 10_000) {
+            export(1, FLOWS, flow(VICTIM, 1));
+            return;
+          }
+          Fields swapped = new Fields().with(12, VICTIM).with(8, OTHER).with(4, 17);
+          swapped.with(2, 1).with(1, 100).from(ms, ms);
+          if (ms == 10_050) {
+            restartNumbers();
+          }
+          byte[] datagram = datagram(1, FLOWS, swapped);
+          if (ms > 10_050 + 100L * lostDatagrams) {
+            send(ms, ms < 40_000 ? withoutTemplate(datagram) : datagram);
+          }
+        });
+
+    assertThat(given).noneMatch(row -> row.dst().equals(OTHER));
+    assertMissing(6, "sets_without_template");
+    assertThat(counted(9, VICTIM)).isEqualTo(50);
   }
 }

@@ -41,6 +41,10 @@ abstract class ScriptedRouter extends DrivenCollector {
 
     /** An element of a biflow's other direction. */
     Fields reverse(int element, long value) {
+      return reverse(element, Octets.big().ints(4, value).bytes());
+    }
+
+    Fields reverse(int element, byte[] value) {
       with(0x8000 | element, value);
       layout.ints(4, 29_305);
       return this;
@@ -131,6 +135,16 @@ abstract class ScriptedRouter extends DrivenCollector {
     byte[] message = Ipfix.message(domain, sequence, definition, data);
     ByteBuffer.wrap(message).putInt(4, (int) (nowMs / 1_000));
     return message;
+  }
+
+  /** Leaves out the first set of a datagram. */
+  byte[] withoutTemplate(byte[] datagram) {
+    int header = netflow ? 20 : 16;
+    int dataAt = header + ByteBuffer.wrap(datagram).getShort(header + 2);
+    byte[] shorter =
+        Octets.join(
+            Arrays.copyOf(datagram, header), Arrays.copyOfRange(datagram, dataAt, datagram.length));
+    return ByteBuffer.wrap(shorter).putShort(2, (short) (netflow ? 1 : shorter.length)).array();
   }
 
   /** The packets to this address in an epoch that must be complete. */

@@ -63,6 +63,7 @@ class SflowDirectionsTest extends DrivenSflowCollector {
 
   @Test
   void anUnlistedPortBeneathTheEdgeIsCheckedAgainstItsCounters() {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     run(
         "101",
         1,
@@ -126,5 +127,22 @@ class SflowDirectionsTest extends DrivenSflowCollector {
 
     assertBoundHolds(60, 100);
     assertThat(packetsIn(125)).isEqualTo(100);
+  }
+
+  /** Port 2 is a member of the bundle 9, which is called Ethernet, and samples egress. */
+  @Test
+  void aSubinterfacesTrafficIsNotCountedAgainAtAMemberOfAMislabelledBundle() {
+    run(
+        "",
+        1,
+        4,
+        ms -> {
+          agent.count(1, 5);
+          agent.sample(1, 101, 9, 5);
+          agent.sample(2, 101, 9, 5);
+          agent.poll(ms == 0 ? new int[] {1, 2, 9} : new int[0]);
+        });
+
+    assertBoundHolds(3, 500);
   }
 }

@@ -17,6 +17,7 @@ class SflowFaintTracesTest extends DrivenSflowCollector {
   private static final int NUMBER = 8;
   private static final int RATE = 16;
   private static final int POOL = 20;
+  private static final int FRAME_LENGTH = 52;
   private static final int IP_LENGTH = 66;
 
   private void add(int field, int amount) {
@@ -86,7 +87,9 @@ class SflowFaintTracesTest extends DrivenSflowCollector {
   }
 
   private void makeLastJumbo() {
-    ByteBuffer.wrap(agent.unsent.getLast()).putShort(IP_LENGTH, (short) 9_000);
+    ByteBuffer.wrap(agent.unsent.getLast())
+        .putInt(FRAME_LENGTH, 9_004)
+        .putShort(IP_LENGTH, (short) 9_000);
   }
 
   private void assertLostSamplesMayBeJumbos() {
@@ -219,5 +222,27 @@ class SflowFaintTracesTest extends DrivenSflowCollector {
     assertThat(missing(6)).doesNotContain(3L, 4L, 5L, 6L);
     assertThat(packetsIn(4)).isEqualTo(600);
     assertThat(packetsIn(5)).isEqualTo(100);
+  }
+
+  /** Once an epoch a sender forges an IP length. A length of 0 stands for the frame's. */
+  @ParameterizedTest
+  @CsvSource({"64, 65535", "64, 1400", "9000, 0"})
+  void aForgedLengthCostsOneSampleAndNoEpoch(int frameBytes, int ipBytes) {
+    run(
+        "",
+        100,
+        4,
+        ms -> {
+          agent.enter(1, 2_000);
+          if (ms % 5_000 == 2_000) {
+            ByteBuffer.wrap(agent.unsent.getLast())
+                .putInt(FRAME_LENGTH, frameBytes)
+                .putShort(IP_LENGTH, (short) ipBytes);
+          }
+        });
+
+    assertThat(missing(4)).isEmpty();
+    assertThat(collector.sampling(2).lostPackets()).isBetween(100L, 2_000L);
+    assertThat(given).allMatch(row -> row.bytes() < 64 * row.packets());
   }
 }

@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,7 @@ class SflowPortCountersTest extends DrivenSflowCollector {
 
   @Test
   void aBundleAndItsMembersBalanceTogether() {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     run(
         "1 2 1000",
         100,

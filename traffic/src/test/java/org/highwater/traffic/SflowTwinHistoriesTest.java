@@ -328,10 +328,8 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
-  void twoMembersOfABundleEachCountTheirOwnPacketsIfPolledOrStated(boolean polled) {
-    if (!polled) {
-      facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
-    }
+  void twoMembersOfABundleEachCountTheirOwnPacketsIfOnlyIngressIsSampled(boolean polled) {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     run(
         "",
         1,

@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
@@ -29,12 +30,14 @@ class StatedFactsTest extends ScriptedRouter {
   @BeforeEach
   void makeRoom() {
     bufferBytes = 8 << 20;
+    sendsNoRate = false;
   }
 
   /** The router goes from 1 in 1,000 to 1 in 100 at 22 s, and says so at 79 s. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aConfiguredRateWaitsForTheRoutersNextOptions(boolean recordsNameAnotherSampler) {
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     samplingRate = 1_000;
     run(
         120,
@@ -51,18 +54,20 @@ class StatedFactsTest extends ScriptedRouter {
   }
 
   @Test
-  void aConfiguredRateDoesNotWaitForOptionsThatCannotComeInTime() {
+  void aConfiguredRateHidesNoChangeBetweenOptionsThatComeSeldom() {
     samplingRate = 1_000;
     run(
-        330,
+        230,
         ms -> {
-          if (ms % 300_000 == 50) {
+          if (ms == 19_050) {
             export(1, OPTIONS, about(149, 1).with(34, 1_000));
           }
-          export(1, FLOWS, flow(VICTIM, 1));
+          export(1, FLOWS, flow(VICTIM, ms < 22_000 ? 1 : 10));
         });
 
-    assertThat(counted(63, VICTIM)).isEqualTo(50_000);
+    assertThat(counted(2, VICTIM)).isEqualTo(50_000);
+    assertThat(LongStream.range(4, 46)).noneMatch(collector::isComplete);
+    assertMissing(20, "exporter_rate_unconfirmed");
   }
 
   /** The router samples 1 in 100, and first says so 59 s after the switch has started. */
@@ -122,6 +127,7 @@ class StatedFactsTest extends ScriptedRouter {
   @Test
   void aRateThatOptionsRefutedIsNotBelievedAfterARestartButACorrectedOneIs() {
     samplingRate = 1_000;
+    sendsNoRate = true;
     stateRateAt(50, 100, 20);
 
     stateRateAt(NEVER, 100, 200);
@@ -132,27 +138,93 @@ class StatedFactsTest extends ScriptedRouter {
     assertThat(counted(2, VICTIM)).isEqualTo(5_000);
   }
 
-  /** Nothing tells this router from one that sends no options, whose switch must not wait. */
-  @Test
-  void aConfiguredRateIsBelievedAtOnceOfARouterThatHasNeverMentionedRates() {
+  /** The router samples 1 in 100, and first says so after this long. */
+  @ParameterizedTest
+  @ValueSource(ints = {75_050, 200_050})
+  void anUntrueRateScalesNothingOnAFirstStart(int statedMs) {
     samplingRate = 1_000;
 
-    stateRateAt(NEVER, 1_000, 20);
+    stateRateAt(statedMs, 100, statedMs / 1_000 + 10);
 
+    assertThat(LongStream.range(0, Epochs.at(statedMs))).noneMatch(collector::isComplete);
+  }
+
+  @Test
+  void aTrueRateCountsFromAFirstStartOnceTheOptionsAgree() {
+    samplingRate = 100;
+
+    stateRateAt(75_050, 100, 80);
+
+    assertThat(counted(2, VICTIM)).isEqualTo(5_000);
+  }
+
+  @Test
+  void aRouterThatSendsNoRateCountsAtOnceIfThatIsStatedAndIsOtherwiseAskedForIt() {
+    samplingRate = 1_000;
+    stateRateAt(NEVER, 1_000, 110);
+    assertMissing(2, "exporter_rate_unconfirmed");
+    assertThat(collector.problem(2)).contains(StatedFact.SENDS_NO_SAMPLING_RATE.line());
+
+    sendsNoRate = true;
+    stateRateAt(NEVER, 1_000, 20);
     assertThat(counted(2, VICTIM)).isEqualTo(50_000);
   }
 
-  /** Until 75 s its datagrams are those of the router above, whose answers are right. */
+  @Test
+  void aRateOfOneNeedsNoFurtherFact() {
+    stateRateAt(NEVER, 1, 20);
+
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+  }
+
+  /** Options give one template's rate once, and the switch restarts. */
   @ParameterizedTest
-  @CsvSource({"-1, 1", "19050, 3"})
-  void theEpochsThatRestedOnARefutedRateAreNamed(long confirmedMs, long firstDoubtful) {
+  @ValueSource(booleans = {false, true})
+  void aRateThatATemplatesOptionsRefutedIsNotBelievedAfterARestart(boolean statedToSendNone) {
     samplingRate = 1_000;
-    long refutedMs = confirmedMs == NEVER ? 75_050 : 200_050;
+    sendsNoRate = statedToSendNone;
+    run(
+        20,
+        ms -> {
+          if (ms == 50) {
+            export(1, OPTIONS, about(145, FLOWS).with(34, 100));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+
+    stateRateAt(NEVER, 100, 120);
+
+    assertThat(LongStream.range(0, 24)).noneMatch(collector::isComplete);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1_000})
+  void aRateInOneTemplatesRecordsRefutesTheSettingForOthersUnlessItAgrees(int stated) {
+    samplingRate = 1_000;
+    sendsNoRate = true;
+    run(
+        30,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1).with(34, stated));
+          export(1, FLOWS + 1, flow(VICTIM, 1));
+        });
+
+    assertThat(collector.isComplete(3)).isEqualTo(stated == samplingRate);
+  }
+
+  /**
+   * Two facts are untrue, and until 75 s the datagrams are those of a router of which they hold.
+   */
+  @Test
+  void theEpochsThatRestedOnARefutedRateAreNamed() {
+    samplingRate = 1_000;
+    sendsNoRate = true;
+    long refutedMs = 75_050;
     run(
         (int) (refutedMs / 1_000) + 20,
         ms -> {
-          if (ms == confirmedMs || ms == refutedMs) {
-            export(1, OPTIONS, about(149, 1).with(34, ms == confirmedMs ? 1_000 : 100));
+          if (ms == refutedMs) {
+            export(1, OPTIONS, about(149, 1).with(34, 100));
           }
           export(1, FLOWS, flow(VICTIM, 1));
         });
@@ -161,13 +233,14 @@ class StatedFactsTest extends ScriptedRouter {
         LongStream.range(0, Epochs.at(refutedMs)).filter(collector::isComplete).max().orElseThrow();
     assertThat(counted(lastDoubtful, VICTIM)).isEqualTo(50_000);
     assertThat(collector.problem(lastDoubtful + 1))
-        .contains("wrongly in epochs %d to %d (".formatted(firstDoubtful, lastDoubtful))
+        .contains("wrongly in epochs 1 to %d (".formatted(lastDoubtful))
         .doesNotContain("earlier runs");
     assertThat(counters.get(Counter.SAMPLING_RATE_REFUTED)).isOne();
   }
 
   @Test
   void earlierRunsThatRestedOnARefutedRateAreNamed() {
+    sendsNoRate = true;
     samplingRate = 1_000;
     stateRateAt(NEVER, 100, 30);
 
@@ -187,8 +260,8 @@ class StatedFactsTest extends ScriptedRouter {
   }
 
   @Test
-  void aConfiguredRateHoldsFromTheStartIfTheFirstMinuteBringsNoOptions() {
-    samplingRate = 1_000;
+  void aRouterWithAnEmptyTableOfSamplersIsUnsampledIfItIsStatedToSendNoRate() {
+    sendsNoRate = true;
     run(
         70,
         ms -> {
@@ -198,7 +271,7 @@ class StatedFactsTest extends ScriptedRouter {
           export(1, FLOWS, flow(VICTIM, 1));
         });
 
-    assertThat(counted(2, VICTIM)).isEqualTo(50_000);
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
   }
 
   /** A flood from 11 to 25 s is exported after 15 s of idleness. */
@@ -237,6 +310,7 @@ class StatedFactsTest extends ScriptedRouter {
 
   /** A direction of -1 is left out of the record. */
   private void exportWithDirection(int direction, int output) {
+    metersOnlyIngress = false;
     run(
         30,
         ms -> {
@@ -254,6 +328,20 @@ class StatedFactsTest extends ScriptedRouter {
 
     facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     exportWithDirection(direction, 502);
+    assertThat(counted(4, VICTIM)).isEqualTo(50);
+  }
+
+  /** The router meters both ways, so each flow is exported twice. An input of 0 is left out. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 501})
+  void flowsWithNeitherADirectionNorAnOutputCountOnlyIfPacketsAreStatedToBeMeteredOnce(int input) {
+    metersOnlyIngress = false;
+    Supplier<Fields> record = () -> input == 0 ? flow(VICTIM, 1) : flow(VICTIM, 1).with(10, input);
+    run(30, ms -> export(1, FLOWS, record.get(), record.get()));
+    assertMissing(4, "records_without_direction");
+
+    metersOnlyIngress = true;
+    run(30, ms -> export(1, FLOWS, record.get()));
     assertThat(counted(4, VICTIM)).isEqualTo(50);
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.highwater.agent.KnownRevocations;
 import org.highwater.agent.SwitchHost;
 import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.config.SwitchConfig;
@@ -152,6 +153,10 @@ final class ConfiguredSwitches {
 
   /** Starts all of these, or none. */
   private void start(List<SwitchConfig> configs) throws IOException {
+    // Opening a source may attach an XDP program, which resets some cards.
+    for (SwitchConfig config : configs) {
+      KnownRevocations.checkWritable(stateFile(config, ".revoked"));
+    }
     List<SwitchSettings> opened = new ArrayList<>();
     try {
       for (SwitchConfig config : configs) {

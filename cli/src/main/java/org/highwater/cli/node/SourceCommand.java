@@ -51,7 +51,8 @@ public final class SourceCommand {
 
     @Override
     public Integer call() {
-      List<SourceAdvice> routers = watch();
+      ExportSurvey survey = watch();
+      List<SourceAdvice> routers = survey.advice();
       if (routers.isEmpty()) {
         throw new CommandException(
             "nothing arrived at " + from + "; check the router's destination and any firewall");
@@ -59,15 +60,23 @@ public final class SourceCommand {
       PrintWriter out = spec.commandLine().getOut();
       out.print(routers.stream().map(SourceAdvice::yaml).collect(joining("---\n")));
       out.flush();
+      if (survey.leftOut().isPresent()) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "Only the first %d routers were checked. Check the others, such as %s, on another port%n",
+                routers.size(), survey.leftOut().get().getHostAddress());
+        return ExitCodes.ATTENTION;
+      }
       return routers.stream().anyMatch(SourceAdvice::needsChanges) ? ExitCodes.ATTENTION : 0;
     }
 
-    private List<SourceAdvice> watch() {
+    private ExportSurvey watch() {
       try {
         ExportSurvey survey = new ExportSurvey(from);
         spec.commandLine().getErr().printf("Watching %s for %d s%n", from, duration.toSeconds());
         survey.listen(duration, Clock.SYSTEM);
-        return survey.advice();
+        return survey;
       } catch (IllegalArgumentException e) {
         throw new ParameterException(spec.commandLine(), e.getMessage(), e);
       } catch (IOException e) {

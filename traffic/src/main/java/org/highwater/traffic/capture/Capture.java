@@ -51,7 +51,13 @@ public final class Capture implements AutoCloseable {
   private static final int AHEAD_MS = 1_000;
 
   /** The counts of every card, read between two times of one epoch. */
-  private record Look(long timeMs, long endMs, List<Counts> counts, KernelBacklogs backlogs) {
+  private record Look(
+      long timeMs, long endMs, long fencedMs, List<Counts> counts, KernelBacklogs backlogs) {
+    /** Whether every frame of earlier epochs was in a ring, or dropped, when it began. */
+    boolean isFenced() {
+      return Epochs.at(fencedMs) == Epochs.at(timeMs);
+    }
+
     boolean hasCardBeneath(Counts upper) {
       return counts.stream()
           .anyMatch(each -> upper.card().lowerCards().contains(each.card().index()));
@@ -64,6 +70,7 @@ public final class Capture implements AutoCloseable {
   private final List<Card> cards;
   private final Frame frame = new Frame();
   private final Segmenter segmenter = new Segmenter();
+  private final ReceiveFence fence = new ReceiveFence(NativeSocket::awaitGracePeriod);
 
   /** The last look that was accounted for, and those that the watermark has not passed. */
   private final Deque<Look> looks = new ArrayDeque<>();
@@ -71,6 +78,7 @@ public final class Capture implements AutoCloseable {
   private int ringBytes;
   private long nextLookMs = Long.MIN_VALUE;
   private long watermarkMs;
+  private long stalledSinceMs = Long.MAX_VALUE;
   private boolean closed;
 
   /**
@@ -220,9 +228,13 @@ public final class Capture implements AutoCloseable {
       restart();
       sink.gap(Counter.LISTENER_CLOCK_STEPS, accountedMs, clock.unixMs());
     }
+    // This begins the wait for a close that has just passed, ahead of the first look.
+    fence.passedMs(clock.unixMs());
     if (clock.monotonicMs() >= nextLookMs) {
-      nextLookMs = clock.monotonicMs() + untilNextLookMs();
+      long lookedMs = clock.monotonicMs();
+      int untilNextMs = untilNextLookMs();
       lookForGaps(sink);
+      nextLookMs = lookedMs + (looks.getLast().isFenced() ? untilNextMs : QUICK_LOOK_MS);
     }
     long nowMs = clock.unixMs();
     while (sink.hasRoomFor(Segmenter.MOST_TRAINS) && readEarliest(sink, nowMs)) {
@@ -339,6 +351,7 @@ public final class Capture implements AutoCloseable {
   private Look look() throws IOException {
     while (true) {
       long beforeMs = clock.unixMs();
+      long fencedMs = fence.passedMs(beforeMs);
       boolean afterClose =
           looks.isEmpty()
               || Epochs.at(looks.getLast().timeMs() - IN_FLIGHT_MS)
@@ -350,7 +363,7 @@ public final class Capture implements AutoCloseable {
       KernelBacklogs backlogs = KernelBacklogs.read();
       long afterMs = clock.unixMs();
       if (Epochs.at(afterMs) == Epochs.at(beforeMs)) {
-        return new Look(beforeMs, afterMs, counts, backlogs);
+        return new Look(beforeMs, afterMs, fencedMs, counts, backlogs);
       }
     }
   }
@@ -381,13 +394,15 @@ public final class Capture implements AutoCloseable {
       for (int card = 0; card < cards.size(); card++) {
         Counts before = last.counts().get(card);
         Counts after = next.counts().get(card);
+        DriverDelay driver = cards.get(card).driver;
         countedMs =
             Math.min(
                 countedMs,
-                cards
-                    .get(card)
-                    .driver
-                    .countedUntilMs(after.card().received(), next.timeMs(), next.endMs()));
+                driver.countedUntilMs(
+                    after.card().received(),
+                    after.card().countsDropsOnRequest(),
+                    next.timeMs(),
+                    next.endMs()));
         if (after.continues(before)) {
           DropBounds bounds = cards.get(card).bounds;
           cards.get(card).noteXdpFrames(clock.unixMs());
@@ -401,11 +416,13 @@ public final class Capture implements AutoCloseable {
           }
         }
       }
-      boolean isHeldUp = next.backlogs().isStalledSince(last.backlogs());
-      sink.counted(
-          Math.min(
-              countedMs - IN_FLIGHT_MS,
-              next.timeMs() - (isHeldUp ? CaptureLosses.UNCOUNTED_MS : 0)));
+      // A stalled queue of the kernel may hold frames from before the stall was seen.
+      stalledSinceMs =
+          next.backlogs().isStalledSince(last.backlogs())
+              ? Math.min(stalledSinceMs, next.timeMs() - CaptureLosses.UNCOUNTED_MS)
+              : Long.MAX_VALUE;
+      long deliveredMs = Math.min(stalledSinceMs, next.fencedMs() + Epochs.LENGTH_MS - 1);
+      sink.counted(Math.min(countedMs - IN_FLIGHT_MS, deliveredMs));
       sink.accounted(Math.min(next.timeMs(), countedMs + CaptureLosses.UNCOUNTED_MS));
       last = next;
     }

@@ -18,6 +18,8 @@ import java.util.Set;
  * @param backlogDrops the frames, of any card, that have found a processor's input queue full
  * @param offeredToXdp the packets received, if an XDP program runs whose verdicts the driver does
  *     not count; otherwise {@link #NO_UNCOUNTED_XDP}
+ * @param countsDropsOnRequest whether the lowest cards' drops are known to be up to date once their
+ *     drivers have been asked for statistics
  */
 record CardState(
     int index,
@@ -31,11 +33,12 @@ record CardState(
     long missed,
     long discarded,
     long backlogDrops,
-    long offeredToXdp) {
+    long offeredToXdp,
+    boolean countsDropsOnRequest) {
   static final long NO_UNCOUNTED_XDP = -1;
 
   static final CardState ABSENT =
-      new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0, 0, NO_UNCOUNTED_XDP);
+      new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0, 0, NO_UNCOUNTED_XDP, true);
 
   boolean hasUncountedXdp() {
     return offeredToXdp != NO_UNCOUNTED_XDP;

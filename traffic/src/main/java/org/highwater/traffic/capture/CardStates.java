@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.highwater.traffic.capture.NativeSocket.CallException;
@@ -72,6 +73,7 @@ final class CardStates implements AutoCloseable {
   private static final int RX_MISSED_ERRORS = 15;
 
   private static final long SIOCETHTOOL = 0x8946;
+  private static final int ETHTOOL_GDRVINFO = 0x3;
   private static final int ETHTOOL_GFLAGS = 0x25;
   private static final int ETHTOOL_GGRO = 0x2b;
   private static final int ETH_FLAG_LRO = 1 << 15;
@@ -88,6 +90,14 @@ final class CardStates implements AutoCloseable {
   /** Drivers' names for received frames that an XDP program kept from Linux. */
   private static final Pattern TAKEN_BY_XDP =
       Pattern.compile("(?!tx|.*bytes).*xdp_(drop|abort|redirect|tx).*");
+
+  /** Drivers whose sources show that they read their card when they are asked for statistics. */
+  private static final Set<String> PROMPT_DRIVERS =
+      Set.of("i40e", "ice", "igb", "igc", "ixgbe", "mlx5_core");
+
+  // struct ethtool_drvinfo
+  private static final int DRIVER_INFO_WORDS = 49;
+  private static final int DRIVER_NAME = 4;
 
   // struct ethtool_channels, by word
   private static final int RX_CHANNELS = 5;
@@ -179,6 +189,10 @@ final class CardStates implements AutoCloseable {
           uncountedXdp &= taken.length == 0;
         }
       }
+      boolean countsDropsOnRequest = true;
+      for (Link each : lowest) {
+        countsDropsOnRequest &= countsDropsOnRequest(each);
+      }
       stack.remove(card.index());
       return new CardState(
           card.index(),
@@ -192,7 +206,8 @@ final class CardStates implements AutoCloseable {
           missed,
           card.count(RX_DROPPED),
           KernelBacklogs.read().drops(),
-          uncountedXdp ? card.count(RX_PACKETS) : CardState.NO_UNCOUNTED_XDP);
+          uncountedXdp ? card.count(RX_PACKETS) : CardState.NO_UNCOUNTED_XDP,
+          countsDropsOnRequest);
     } catch (CallException e) {
       if (e.errno == NativeSocket.ENODEV) {
         return CardState.ABSENT;
@@ -216,6 +231,20 @@ final class CardStates implements AutoCloseable {
     }
     return new CardTotals(
         frames, bytes, stack.values().stream().mapToLong(Link::missed).sum(), merges);
+  }
+
+  /** A card of software, which has a kind, counts a drop as it happens. */
+  private boolean countsDropsOnRequest(Link card) throws IOException {
+    if (!card.kind().isEmpty() || (card.flags() & IFF_LOOPBACK) != 0) {
+      return true;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment info = arena.allocate(JAVA_INT, DRIVER_INFO_WORDS);
+      return PROMPT_DRIVERS.contains(
+          ethtool(card.name(), ETHTOOL_GDRVINFO, info).getString(DRIVER_NAME));
+    } catch (CallException hasNoName) {
+      return false;
+    }
   }
 
   private boolean hasGro(Link card) throws IOException {

@@ -4,7 +4,9 @@ import org.highwater.traffic.live.CaptureLosses;
 
 /**
  * Tells how old a card's counts are. A driver that reads them by a timer counts drops late, and
- * shows that beforehand: its count of received frames stands still while frames are captured.
+ * shows that beforehand: its count of received frames stands still while frames are captured. But
+ * one may count frames at once and only its drops late, so a driver that is not known to read them
+ * on request is given the longest timer.
  */
 final class DriverDelay {
   /** A count that stands still for longer does not include the captured frames at all. */
@@ -25,7 +27,8 @@ final class DriverDelay {
    *
    * @return the time before which the driver has counted all drops
    */
-  long countedUntilMs(long receivedFrames, long fromMs, long untilMs) {
+  long countedUntilMs(
+      long receivedFrames, boolean countsDropsOnRequest, long fromMs, long untilMs) {
     if (receivedFrames != received) {
       countedMs = lastLookMs;
       changedMs = untilMs;
@@ -34,6 +37,7 @@ final class DriverDelay {
     }
     received = receivedFrames;
     lastLookMs = fromMs;
-    return fromMs - countedMs > LONGEST_MS ? fromMs : countedMs;
+    long shownMs = fromMs - countedMs > LONGEST_MS ? fromMs : countedMs;
+    return countsDropsOnRequest ? shownMs : Math.min(shownMs, fromMs - CaptureLosses.CARD_LAG_MS);
   }
 }

@@ -34,6 +34,10 @@ final class NativeSocket implements AutoCloseable {
   /** On x86-64. */
   private static final long SYS_BPF = 321;
 
+  private static final long SYS_MEMBARRIER =
+      "aarch64".equals(System.getProperty("os.arch")) ? 283 : 324;
+  private static final long MEMBARRIER_CMD_GLOBAL = 1;
+
   private static final int BPF_OBJ_GET_INFO_BY_FD = 15;
 
   /** A system call that failed. */
@@ -102,6 +106,14 @@ final class NativeSocket implements AutoCloseable {
   private final int descriptor;
   private MemorySegment mapped = MemorySegment.NULL;
   private boolean closed;
+
+  /**
+   * Waits for a grace period of RCU, by membarrier(2). A kernel with nohz_full refuses, and then
+   * this returns at once.
+   */
+  static void awaitGracePeriod() {
+    SYSCALL.invoke(newErrno(), SYS_MEMBARRIER, MEMBARRIER_CMD_GLOBAL, MemorySegment.NULL, 0L);
+  }
 
   NativeSocket(int family) throws IOException {
     this(family, SOCK_RAW);

@@ -1,6 +1,9 @@
 package org.highwater.traffic.collector;
 
 import java.time.Instant;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 
@@ -10,12 +13,18 @@ import org.highwater.traffic.decode.Counter;
  * journal/bugs/G-231-stale-rate-before-first-options.md.
  */
 final class BelievedRate {
+  /** An epoch is complete only if its rate was stated after its close, so few can be in doubt. */
+  private static final int KEPT_EPOCHS = 64;
+
   private final Router router;
   private final long startMs;
   private boolean hasRunBefore;
   private long firstComplete = Long.MAX_VALUE;
   private long lastComplete = Long.MIN_VALUE;
-  private long refutedMs = Long.MIN_VALUE;
+  private boolean hasNamedAll;
+
+  /** For the latest complete epochs, the time until which their counts rest on the rate. */
+  private final NavigableMap<Long, Long> sampledUntilMs = new TreeMap<>();
 
   BelievedRate(Router router, long startMs) {
     this.router = router;
@@ -26,21 +35,33 @@ final class BelievedRate {
     hasRunBefore = true;
   }
 
-  void completed(long epoch) {
+  /**
+   * @param latestEndMs of the flows that reach into it
+   */
+  void completed(long epoch, long latestEndMs) {
     firstComplete = Math.min(firstComplete, epoch);
     lastComplete = epoch;
+    sampledUntilMs.put(epoch, Math.max(latestEndMs, Epochs.closeMs(epoch)));
+    sampledUntilMs.headMap(epoch - KEPT_EPOCHS).clear();
   }
 
   /**
    * @param confirmedMs when the router last stated the configured rate, or 0 if not in this run
    */
   void refuted(Object by, long confirmedMs, long nowMs) {
-    if (confirmedMs <= refutedMs) {
-      // Epochs since the last refutation did not rest on the setting.
+    if (confirmedMs == 0 && hasNamedAll) {
+      // Epochs since then did not rest on the setting alone.
       return;
     }
-    refutedMs = nowMs;
-    long first = Math.max(firstComplete, Epochs.at(confirmedMs));
+    hasNamedAll |= confirmedMs == 0;
+    long first =
+        confirmedMs == 0
+            ? firstComplete
+            : sampledUntilMs.entrySet().stream()
+                .filter(each -> each.getValue() > confirmedMs)
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     String epochs =
         first > lastComplete
             ? ""

@@ -243,7 +243,7 @@ public final class Collector {
       }
       doubt = doubt == null ? router.unmonitoredIngress() : doubt;
       if (doubt == null) {
-        router.believedRate.completed(epoch);
+        router.believedRate.completed(epoch, epochs.losses().latestEndMs(epoch));
         return true;
       }
       if (drainedMs < Epochs.closeMs(epoch) + doubt.patienceMs()) {

@@ -158,7 +158,7 @@ final class Exporters {
   }
 
   private String ratesMemo(Exporter exporter) {
-    EarlierRates rates = exporter.stream.ratesForNextRun(router.settings.samplingRate());
+    EarlierRates rates = exporter.stream.ratesForNextRun();
     return rates == null ? "" : "04%08x".formatted(rates.refutedRate());
   }
 

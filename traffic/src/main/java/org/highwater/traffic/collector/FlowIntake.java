@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>The stream holds nothing back.</b> A flow that it still holds leaves no trace, so its
  *       active timeout must be known: from the operator or its options records.
  *   <li><b>Its sampling rate is known:</b> in each record, or stated again after the last flow that
- *       reaches into the epoch. The configured rate holds where no statement can come in time.
+ *       reaches into the epoch. A configured rate that agrees covers the rest of such a flow, if
+ *       the router has stated it since the close and cannot do so again in time.
  *   <li><b>Its clock and ours are sound,</b> as each header shows.
  * </ul>
  *
@@ -173,8 +174,7 @@ final class FlowIntake extends StreamIntake {
         && stalls.hasFallenSilent(drainedMs)) {
       return new Doubt(Counter.EXPORTER_SILENCES, id, ExportDelay.LONGEST_WAIT_MS);
     }
-    if (stream.hasUnconfirmedRate(
-        Epochs.startMs(epoch), sampledUntilMs(), settings.samplingRate())) {
+    if (stream.hasUnconfirmedRate(Epochs.startMs(epoch), closeMs, sampledUntilMs(), this)) {
       return new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, id, ExportDelay.LONGEST_WAIT_MS);
     }
     return carriesSamples ? samples.doubt(drainedMs) : null;
@@ -190,8 +190,7 @@ final class FlowIntake extends StreamIntake {
     long latestMs = closeMs + ExportDelay.LONGEST_WAIT_MS;
     boolean expected =
         mayHoldFlows()
-            || stream.expectsRate(
-                Epochs.startMs(epochs.first()), sampledUntilMs(), drainedMs, latestMs)
+            || stream.expectsRate(Epochs.startMs(epochs.first()), sampledUntilMs(), latestMs)
             || drainedMs < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs());
     return expected && drainedMs < latestMs;
   }
@@ -331,9 +330,11 @@ final class FlowIntake extends StreamIntake {
     if (rate > 1 && scaledCounts.observe(one.packets[0], rate, () -> ExportedFlow.keyHash(one))) {
       spoil(Counter.RECORDS_SCALED_ALREADY);
     }
-    if (flow.mayBeStuck
-        || one.packets[0] == 0
-        || one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]) {
+    boolean isImpossible =
+        flow.mayBeStuck
+            || one.packets[0] == 0
+            || one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0];
+    if (isImpossible) {
       note(Counter.RECORDS_OVERFLOWED);
       losses.markIncomplete(
           Math.max(epochs.first(), Epochs.at(startMs)),
@@ -349,7 +350,12 @@ final class FlowIntake extends StreamIntake {
       edgeTemplates.set(flow.template);
     }
     oldestStartMs = Math.min(oldestStartMs, startMs);
+    if (isImpossible) {
+      // Its epochs are lost, and its counts must not pass for the traffic that the next will have.
+      return;
+    }
     if (place != Place.EDGE) {
+      one.bytes[0] += wrappedBytes(one, flow);
       boundWhole(one, place, startMs, endMs + flow.laterMs, rate);
       return;
     }
@@ -359,11 +365,14 @@ final class FlowIntake extends StreamIntake {
     spread(one, flow, startMs, endMs, rate);
   }
 
-  /** It may have entered at the edge or not, so all of it is in the bound of each of its epochs. */
+  /** It may be due to be counted or not, so all of it is in the bound of each of its epochs. */
   private void boundWhole(RecordBatch one, Place place, long startMs, long endMs, int rate) {
     Counter why = Counter.RECORDS_UNKNOWN_INTERFACE;
-    if (place == Place.POSSIBLE_REPLIES) {
-      why = Counter.RECORDS_POSSIBLE_REPLIES;
+    if (place != Place.UNKNOWN_INTERFACE) {
+      why =
+          place == Place.POSSIBLE_REPLIES
+              ? Counter.RECORDS_POSSIBLE_REPLIES
+              : Counter.RECORDS_UNCOUNTED;
       router.log.note(why, id, arrival.latestMs());
     }
     router.counters.add(why);
@@ -384,7 +393,7 @@ final class FlowIntake extends StreamIntake {
         FlowBytes.of(
             one,
             longestBytes,
-            flow.hasShortByteCount,
+            wrappedBytes(one, flow),
             countsPadding,
             router.watchedProbes.extraBytes(startMs));
     long bytes = shown.least() * rate;
@@ -399,6 +408,11 @@ final class FlowIntake extends StreamIntake {
     } else {
       spreadEvenly(one, flow, startMs, endMs, bytes, doubtfulBytes);
     }
+  }
+
+  /** A count that has wrapped hides how long its packets were, so they may be the longest. */
+  private long wrappedBytes(RecordBatch one, ExportedFlow flow) {
+    return flow.hasShortByteCount ? FlowBytes.mostWrapped(one, settings.largestPacketBytes()) : 0;
   }
 
   private void spreadEvenly(

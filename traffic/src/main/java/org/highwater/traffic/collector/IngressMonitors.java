@@ -115,7 +115,15 @@ final class IngressMonitors {
     Span span = Span.of(one, startMs, endMs);
     if (span.last() - REMEMBERED_SECONDS > forgottenSecond) {
       forgottenSecond = span.last() - REMEMBERED_SECONDS;
-      leaving.keySet().removeIf(each -> each.first() <= forgottenSecond);
+      leaving
+          .entrySet()
+          .removeIf(
+              each ->
+                  each.getKey().first() <= forgottenSecond
+                      || isMatched(each.getKey(), each.getValue().endMs()));
+    }
+    if (isMatched(span, endMs)) {
+      return true;
     }
     if (leaving.size() >= MAX_PORTS * REMEMBERED_SECONDS) {
       return false;
@@ -125,6 +133,15 @@ final class IngressMonitors {
     double each = ingressRate == 1 ? CONCLUSIVE : Math.log1p((double) rate / ingressRate);
     leaving.merge(span, new Evidence(each, each * one.packets[0], endMs), Evidence::plus);
     return true;
+  }
+
+  /** Whether records from ingress cover both ends, so that this speaks against no epoch. */
+  private boolean isMatched(Span span, long endMs) {
+    Port port = ports.get(span.port());
+    return port != null
+        && (port.rate != 1 || endMs <= port.latestMs[span.family()])
+        && entered(span, span.first(), span.first())
+        && entered(span, span.last(), span.last());
   }
 
   /** A port whose ingress was not exported in this epoch, all of whose records have come. */

@@ -21,6 +21,9 @@ abstract class StreamIntake implements ExportSink {
   /** A header's time is cut to seconds, so it can be this much too early. */
   static final int HEADER_ERROR_MS = 999;
 
+  /** TCP's default size of a segment (RFC 9293). */
+  private static final int SHORTEST_SEGMENT_BYTES = 536;
+
   final Router router;
   final CollectorSettings settings;
   final OpenEpochs epochs;
@@ -106,6 +109,19 @@ abstract class StreamIntake implements ExportSink {
   public void samples(int rate) {
     if (rateFault(rate) == null) {
       losses.sampler(epochs.first(), rate);
+    }
+  }
+
+  /**
+   * At a router any sender can forge such a frame, so one that fits the link is only lost, as the
+   * packets that an offload could have merged in it.
+   */
+  @Override
+  public void packetWithoutLength(RecordBatch one) {
+    if (router.isProbe || one.bytes[0] > settings.largestPacketBytes()) {
+      lose(Counter.RECORDS_OVERSIZED);
+    } else {
+      loseSamples(Counter.FRAMES_DAMAGED, Math.ceilDiv(one.bytes[0], SHORTEST_SEGMENT_BYTES));
     }
   }
 

@@ -62,6 +62,8 @@ public enum Counter {
   RECORDS_WITHOUT_DIRECTION,
   /** Elements 23 and 24 are filled in, and are not known to count what was forwarded. */
   RECORDS_POSSIBLE_REPLIES,
+  /** Another of a record's counters shows traffic that its deltas of packets and bytes lack. */
+  RECORDS_UNCOUNTED,
   /** No sampling rate of the form 1 in n is known. */
   RECORDS_UNKNOWN_RATE,
   /** Names no sampler, and may be of another monitor than the one that has the stated rate. */

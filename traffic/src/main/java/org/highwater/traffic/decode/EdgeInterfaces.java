@@ -45,6 +45,11 @@ public final class EdgeInterfaces {
     return isAll || numbers.contains(number);
   }
 
+  /** Whether the operator has said that this interface is not at the edge. The number 0 is none. */
+  public boolean isInCore(long number) {
+    return number != 0 && !contains(number) && core.contains(number);
+  }
+
   public boolean containsName(String name) {
     return isAll() || names.contains(name);
   }

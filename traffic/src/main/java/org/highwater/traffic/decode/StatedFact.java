@@ -14,8 +14,11 @@ public enum StatedFact {
   /** The traffic does not keep step with a sampler that takes every nth packet. */
   TRAFFIC_IS_APERIODIC,
 
-  /** No monitor is unsampled, so records that name no sampler have their domain's. */
+  /** Every monitor has a rate that the options state, so records need not show which is theirs. */
   ALL_MONITORS_SAMPLE,
+
+  /** The router never exports its sampling rate, so no options will contradict sampling_rate. */
+  SENDS_NO_SAMPLING_RATE,
 
   /** The active timeout exports a flow that has fallen idle too. */
   CUTS_IDLE_FLOWS,

@@ -109,6 +109,11 @@ public interface ExportSink {
     packet(one, samplingRate);
   }
 
+  /** In place of {@link #packet}, for a long one whose IP length is 0, as an offload leaves it. */
+  default void packetWithoutLength(RecordBatch one) {
+    lose(Counter.RECORDS_OVERSIZED);
+  }
+
   /** A packet was sampled at this rate, but gives no record. */
   default void skipped(int samplingRate) {}
 
@@ -136,7 +141,7 @@ public interface ExportSink {
     }
   }
 
-  /** The next record has an output port and no direction, so it may be a copy from egress. */
+  /** The next record states no direction, and may be a copy from egress. */
   default void meteredEitherWay() {
     if (!mayAssume(StatedFact.SAMPLES_PACKETS_ONCE)) {
       lose(Counter.RECORDS_WITHOUT_DIRECTION);

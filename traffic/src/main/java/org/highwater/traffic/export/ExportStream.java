@@ -61,16 +61,15 @@ public interface ExportStream {
   default void resume(byte[] preamble, byte[] first) {}
 
   /**
-   * Whether records of this time may have been scaled by a rate that has not been stated since.
-   *
-   * @param promisedRate needs no stating
+   * Whether records since {@code fromMs} may have been scaled by a rate that has not been stated
+   * since {@code untilMs}. For the sink's promised rate, a statement since {@code closeMs} will do.
    */
-  default boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
+  default boolean hasUnconfirmedRate(long fromMs, long closeMs, long untilMs, ExportSink sink) {
     return false;
   }
 
-  /** Null if the router is not known to state rates in options. */
-  default @Nullable EarlierRates ratesForNextRun(int promisedRate) {
+  /** Null if the router is not known to state rates. */
+  default @Nullable EarlierRates ratesForNextRun() {
     return null;
   }
 
@@ -78,7 +77,7 @@ public interface ExportStream {
   default void recall(EarlierRates earlier) {}
 
   /** Whether such a statement, of any rate, may still come by {@code latestMs}. */
-  default boolean expectsRate(long fromMs, long untilMs, long nowMs, long latestMs) {
+  default boolean expectsRate(long fromMs, long untilMs, long latestMs) {
     return false;
   }
 

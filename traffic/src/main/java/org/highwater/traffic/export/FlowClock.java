@@ -1,5 +1,7 @@
 package org.highwater.traffic.export;
 
+import static org.highwater.traffic.export.ExportSink.NO_TIME;
+
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.ipfix.DataRecord;
@@ -44,9 +46,12 @@ final class FlowClock {
   private long earliestBootInRoundMs;
   private int secondsInRound;
 
-  // The absolute times that the present record states, or NO_TIME.
-  private long statedStartMs;
-  private long statedEndMs;
+  // Of the present direction of the present record.
+  private boolean hasAbsoluteEnd;
+  private long endMs;
+  private long durationMs;
+  private long startStamp;
+  private boolean isInUptime;
 
   /** The time in the present datagram's header, cut to seconds. */
   long exportMs() {
@@ -121,19 +126,77 @@ final class FlowClock {
    * or {@link ExportSink#NO_TIME} if it does not say.
    */
   long beginFlow(DataRecord data) {
-    statedStartMs = Stamp.START.ms(data);
-    statedEndMs = Stamp.END.ms(data);
-    if (statedEndMs != ExportSink.NO_TIME) {
-      return statedEndMs;
+    return begin(data, Span.FORWARD);
+  }
+
+  private long begin(DataRecord data, Span span) {
+    long statedStartMs = span.start().ms(data);
+    long statedEndMs = span.end().ms(data);
+    hasAbsoluteEnd = statedEndMs != NO_TIME;
+    endMs = hasAbsoluteEnd ? statedEndMs : relativeMs(data, span.end());
+    if (statedStartMs > 0 && statedEndMs > 0) {
+      durationMs = plausible(statedEndMs - statedStartMs);
+    } else {
+      long startMs = statedStartMs != NO_TIME ? statedStartMs : relativeMs(data, span.start());
+      durationMs = span.lengthMs(data);
+      if (durationMs == NO_TIME && startMs > 0 && endMs > 0) {
+        durationMs = plausible(endMs - startMs);
+      } else if (durationMs != NO_TIME && startMs > 0 && !span.end().isIn(data)) {
+        hasAbsoluteEnd = statedStartMs != NO_TIME;
+        endMs = startMs + durationMs;
+      }
     }
-    if (data.has(Element.END_DELTA_MICROS)) {
-      return exportMs - (data.value(Element.END_DELTA_MICROS) + 999) / 1000;
+    isInUptime = statedStartMs == NO_TIME && data.has(span.start().uptime());
+    if (statedStartMs != NO_TIME) {
+      startStamp = statedStartMs;
+    } else {
+      startStamp = isInUptime ? data.value(span.start().uptime()) : endMs - durationMs;
+    }
+    return endMs;
+  }
+
+  /**
+   * After {@link #beginFlow}: the same for the other direction of a biflow. That has the first
+   * direction's start and end, except where it states its own.
+   */
+  long beginReverse(DataRecord data) {
+    Span own = Span.REVERSE;
+    boolean hasStart = own.start().isFilledIn(data);
+    boolean hasEnd = own.end().isFilledIn(data);
+    long ownDurationMs = own.statedDurationMs(data);
+    long forwardEndMs = beginFlow(data);
+    long forwardDurationMs = durationMs;
+    if (!hasStart && !hasEnd) {
+      // Another duration, by itself, does not say when the replies came.
+      endMs = ownDurationMs == NO_TIME || ownDurationMs == durationMs ? endMs : NO_TIME;
+    } else if ((hasStart && hasEnd) || ownDurationMs != NO_TIME) {
+      begin(data, own);
+    } else if (hasStart) {
+      begin(data, own);
+      long startMs = momentMs(data, own.start());
+      endMs = forwardEndMs;
+      durationMs = startMs > 0 && endMs > 0 ? plausible(endMs - startMs) : NO_TIME;
+    } else {
+      endMs = momentMs(data, own.end());
+      boolean isKnown = forwardDurationMs != NO_TIME && forwardEndMs > 0 && endMs > 0;
+      durationMs = isKnown ? plausible(forwardDurationMs + endMs - forwardEndMs) : NO_TIME;
+    }
+    return endMs;
+  }
+
+  private long momentMs(DataRecord data, Moment moment) {
+    long statedMs = moment.ms(data);
+    return statedMs != NO_TIME ? statedMs : relativeMs(data, moment);
+  }
+
+  private long relativeMs(DataRecord data, Moment moment) {
+    if (data.has(moment.deltaMicros())) {
+      return exportMs - (data.value(moment.deltaMicros()) + 999) / 1000;
     }
     learn(data);
-    if (data.has(Element.END_UPTIME) && bootMs != 0) {
-      return ofUptime(data.value(Element.END_UPTIME));
-    }
-    return ExportSink.NO_TIME;
+    return data.has(moment.uptime()) && bootMs != 0
+        ? ofUptime(data.value(moment.uptime()))
+        : NO_TIME;
   }
 
   /**
@@ -143,8 +206,8 @@ final class FlowClock {
    */
   boolean isAhead(DataRecord data, long arrivalMs) {
     return exportMs > arrivalMs + TimeBudget.CLOCK_ERROR_MS
-        && (statedEndMs != ExportSink.NO_TIME
-            || (data.has(Element.END_UPTIME) && latestBootMs == Long.MAX_VALUE));
+        && (hasAbsoluteEnd
+            || ((isInUptime || data.has(Element.END_UPTIME)) && latestBootMs == Long.MAX_VALUE));
   }
 
   /** Uptime wraps after 49 days, so this is the moment nearest the export that has this uptime. */
@@ -157,14 +220,14 @@ final class FlowClock {
    * ExportedFlow#laterMs}. Headers whose uptimes are cut to seconds, as Juniper's are, may have
    * placed it too late, unless they have come at many points of the second.
    */
-  int placeEarliest(RecordBatch one, long startStamp, boolean isUptime, boolean inWholeSeconds) {
+  int placeEarliest(RecordBatch one, long start, boolean isUptime, boolean inWholeSeconds) {
     long tooLateMs = 0;
     if (isUptime && uptimeMayBeCut) {
       long doubtMs = bootStated ? 0 : Math.min(bootMs, latestBootMs) - earliestBootMs;
       tooLateMs = doubtMs > TimeBudget.CLOCK_ERROR_MS ? doubtMs : 0;
     } else if (isUptime && inWholeSeconds && headerUptimeMs >= 0) {
       // A corrected clock ticks at any point of the second, in the header as in the record.
-      tooLateMs = (int) (headerUptimeMs - startStamp) % HEADER_STEP_MS == 0 ? CUT_MS : 0;
+      tooLateMs = (int) (headerUptimeMs - start) % HEADER_STEP_MS == 0 ? CUT_MS : 0;
     }
     if (one.timeMs[0] >= tooLateMs) {
       one.timeMs[0] -= tooLateMs;
@@ -180,50 +243,34 @@ final class FlowClock {
 
   /** When a packet was sampled, or {@link ExportSink#NO_TIME} unless that is stated finely. */
   static long sampledMs(DataRecord data) {
-    return (Stamp.OBSERVED.isFine(data) ? Stamp.OBSERVED : Stamp.END).fineMs(data);
+    return (Stamp.OBSERVED.isFine(data) ? Stamp.OBSERVED : Span.FORWARD.end().stamp()).fineMs(data);
   }
 
   /** {@link ExportSink#NO_TIME} if the record does not say. */
-  long durationMs(DataRecord data) {
-    long durationMs;
-    if (statedStartMs > 0 && statedEndMs > 0) {
-      durationMs = statedEndMs - statedStartMs;
-    } else if (data.has(Element.START_UPTIME) && data.has(Element.END_UPTIME)) {
-      durationMs = (int) (data.value(Element.END_UPTIME) - data.value(Element.START_UPTIME));
-    } else if (data.has(Element.START_DELTA_MICROS)) {
-      durationMs =
-          (data.value(Element.START_DELTA_MICROS) - data.value(Element.END_DELTA_MICROS)) / 1000;
-    } else if (data.has(Element.DURATION_MS)) {
-      durationMs = data.value(Element.DURATION_MS);
-    } else {
-      return ExportSink.NO_TIME;
-    }
-    return plausible(durationMs);
+  long durationMs() {
+    return durationMs;
   }
 
-  /** Whether its start or end is cut to seconds, and so may be 999 ms too early. */
-  static boolean isInWholeSeconds(DataRecord data) {
-    return Stamp.END.isFine(data)
-        ? !Stamp.START.isFine(data) && data.has(Element.START_SECONDS)
-        : data.has(Element.END_SECONDS);
+  /** Whether a start or an end is cut to seconds, and so may be 999 ms too early. */
+  static boolean isInWholeSeconds(DataRecord data, boolean reverse) {
+    Span own = reverse ? Span.REVERSE : Span.FORWARD;
+    return (own.start().isIn(data) ? own : Span.FORWARD).start().stamp().isCut(data)
+        || (own.end().isIn(data) ? own : Span.FORWARD).end().stamp().isCut(data);
   }
 
-  /** Whether its flows' times are relative to the router's boot. */
-  boolean isInUptime(DataRecord data) {
-    return statedStartMs == ExportSink.NO_TIME && data.has(Element.START_UPTIME);
+  /** Whether the flow's times are relative to the router's boot. */
+  boolean isInUptime() {
+    return isInUptime;
   }
 
   /** The start as the record states it, so without the error of an estimated boot time. */
-  long startStamp(DataRecord data, long computedMs) {
-    if (statedStartMs != ExportSink.NO_TIME) {
-      return statedStartMs;
-    }
-    return data.has(Element.START_UPTIME) ? data.value(Element.START_UPTIME) : computedMs;
+  long startStamp() {
+    return startStamp;
   }
 
   /** A start that lies after the end, by more than rounding to seconds explains, says nothing. */
   static long plausible(long durationMs) {
-    return durationMs < -HEADER_STEP_MS ? ExportSink.NO_TIME : Math.max(0, durationMs);
+    return durationMs < -HEADER_STEP_MS ? NO_TIME : Math.max(0, durationMs);
   }
 
   private static long ofNtp(long stamp) {
@@ -232,13 +279,88 @@ final class FlowClock {
     return seconds * 1000 + (((stamp & 0xffffffffL) * 1000) >>> 32);
   }
 
-  /** The elements that can give one moment. */
+  /** The elements that can give the times of one direction of a flow. */
+  private record Span(Moment start, Moment end, Element millis, Element micros) {
+    static final Span FORWARD =
+        new Span(
+            new Moment(
+                new Stamp(
+                    Element.START_MS,
+                    Element.START_MICROS,
+                    Element.START_NANOS,
+                    Element.START_SECONDS),
+                Element.START_DELTA_MICROS,
+                Element.START_UPTIME),
+            new Moment(
+                new Stamp(
+                    Element.END_MS, Element.END_MICROS, Element.END_NANOS, Element.END_SECONDS),
+                Element.END_DELTA_MICROS,
+                Element.END_UPTIME),
+            Element.DURATION_MS,
+            Element.DURATION_MICROS);
+    static final Span REVERSE =
+        new Span(
+            new Moment(
+                new Stamp(
+                    Element.REVERSE_START_MS,
+                    Element.REVERSE_START_MICROS,
+                    Element.REVERSE_START_NANOS,
+                    Element.REVERSE_START_SECONDS),
+                Element.REVERSE_START_DELTA_MICROS,
+                Element.REVERSE_START_UPTIME),
+            new Moment(
+                new Stamp(
+                    Element.REVERSE_END_MS,
+                    Element.REVERSE_END_MICROS,
+                    Element.REVERSE_END_NANOS,
+                    Element.REVERSE_END_SECONDS),
+                Element.REVERSE_END_DELTA_MICROS,
+                Element.REVERSE_END_UPTIME),
+            Element.REVERSE_DURATION_MS,
+            Element.REVERSE_DURATION_MICROS);
+
+    /** From two relative times of one kind, or else as it is stated. */
+    long lengthMs(DataRecord data) {
+      if (data.has(start.uptime()) && data.has(end.uptime())) {
+        // Uptimes wrap at 32 bits.
+        int lengthMs = (int) (data.value(end.uptime()) - data.value(start.uptime()));
+        return plausible(lengthMs);
+      }
+      if (data.has(start.deltaMicros()) && data.has(end.deltaMicros())) {
+        return plausible((data.value(start.deltaMicros()) - data.value(end.deltaMicros())) / 1000);
+      }
+      return statedDurationMs(data);
+    }
+
+    long statedDurationMs(DataRecord data) {
+      if (data.has(millis)) {
+        return plausible(data.value(millis));
+      }
+      return data.has(micros) ? plausible(data.value(micros) / 1000) : NO_TIME;
+    }
+  }
+
+  /** A start or an end: absolute, before the export, or after the boot. */
+  private record Moment(Stamp stamp, Element deltaMicros, Element uptime) {
+    long ms(DataRecord data) {
+      return stamp.ms(data);
+    }
+
+    boolean isIn(DataRecord data) {
+      return stamp.isFine(data) || stamp.isCut(data) || data.has(deltaMicros) || data.has(uptime);
+    }
+
+    /** An exporter that keeps no times for replies leaves them at 0. */
+    boolean isFilledIn(DataRecord data) {
+      long fine =
+          data.value(stamp.millis()) | data.value(stamp.micros()) | data.value(stamp.nanos());
+      return (fine | data.value(stamp.seconds()) | data.value(uptime)) != 0
+          || data.has(deltaMicros);
+    }
+  }
+
+  /** The elements that can give one absolute time. */
   private record Stamp(Element millis, Element micros, Element nanos, Element seconds) {
-    static final Stamp START =
-        new Stamp(
-            Element.START_MS, Element.START_MICROS, Element.START_NANOS, Element.START_SECONDS);
-    static final Stamp END =
-        new Stamp(Element.END_MS, Element.END_MICROS, Element.END_NANOS, Element.END_SECONDS);
     static final Stamp OBSERVED =
         new Stamp(
             Element.OBSERVED_MS,
@@ -250,13 +372,15 @@ final class FlowClock {
       return data.has(millis) || data.has(micros) || data.has(nanos);
     }
 
+    boolean isCut(DataRecord data) {
+      return !isFine(data) && data.has(seconds);
+    }
+
     long fineMs(DataRecord data) {
       if (data.has(millis)) {
         return data.value(millis);
       }
-      return isFine(data)
-          ? ofNtp(data.value(data.has(micros) ? micros : nanos))
-          : ExportSink.NO_TIME;
+      return isFine(data) ? ofNtp(data.value(data.has(micros) ? micros : nanos)) : NO_TIME;
     }
 
     long ms(DataRecord data) {

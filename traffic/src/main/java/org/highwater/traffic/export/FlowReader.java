@@ -1,14 +1,19 @@
 package org.highwater.traffic.export;
 
+import java.util.List;
+import java.util.stream.Stream;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.EdgeInterfaces;
-import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
+import org.highwater.traffic.ipfix.OtherCounters;
+import org.highwater.traffic.ipfix.OtherCounters.Kind;
 import org.highwater.traffic.ipfix.StampResolution;
 import org.highwater.traffic.ipfix.Template;
+import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.OtherProtocols;
 import org.jspecify.annotations.Nullable;
@@ -29,18 +34,22 @@ final class FlowReader {
   private final FlowClock clock;
   private final RecordBatch one;
   private final StampResolution stamps;
+  private final StampResolution replyStamps;
   private final ExportedFlow flow = new ExportedFlow();
   private final boolean inWholeSeconds;
+  private final boolean repliesInWholeSeconds;
+  private final boolean hasOtherCounters;
   private final boolean namesOnlyPhysicalPort;
   private final boolean countsOtherDirection;
   private final int absentFields;
 
   // The rate in the flow holds for records with these values, until the stream changes.
-  private final Element[] rateElements;
-  private final long[] rateValues;
-  private long rateInput;
+  private List<Element> namingElements = List.of();
+  private long namingChanges = -1;
+  private Element[] rateElements = {};
+  private long[] rateValues = {};
   private long rateChanges = -1;
-  private boolean assumedAllMonitorsSample;
+  private boolean rateCounts;
   private boolean mayBePeriodic;
 
   /**
@@ -53,17 +62,19 @@ final class FlowReader {
     clock = stream.clock;
     one = stream.one;
     stamps = earlier == null ? new StampResolution() : earlier.stamps;
+    replyStamps = earlier == null ? new StampResolution() : earlier.replyStamps;
     flow.template = template.id;
-    inWholeSeconds = FlowClock.isInWholeSeconds(data);
+    inWholeSeconds = FlowClock.isInWholeSeconds(data, /* reverse= */ false);
+    repliesInWholeSeconds = FlowClock.isInWholeSeconds(data, /* reverse= */ true);
+    hasOtherCounters = template.otherCounters().any(/* reverse= */ false);
     namesOnlyPhysicalPort = !data.has(Element.INGRESS_INTERFACE) && data.has(Element.INGRESS_PORT);
     countsOtherDirection =
         data.has(Element.REVERSE_PACKETS)
             || data.has(Element.REVERSE_BYTES)
             || data.has(Element.OUT_PACKETS)
-            || data.has(Element.OUT_BYTES);
+            || data.has(Element.OUT_BYTES)
+            || template.otherCounters().any(/* reverse= */ true);
     absentFields = template.absentFields(/* reverse= */ false);
-    rateElements = SamplingRates.deciding(template);
-    rateValues = new long[rateElements.length];
   }
 
   boolean reads(Template other) {
@@ -77,7 +88,7 @@ final class FlowReader {
       stream.carriedFlows |= template.describesTraffic();
       stream.carriedPackets |= !template.describesTraffic();
       if (template.describesTraffic() && template.isNotIp(data.bytes(), data.at())) {
-        skipOtherProtocol((int) data.value(Element.ETHER_TYPE), sink);
+        skipOtherProtocol(data, sink);
       } else {
         readRecord(data, sink);
       }
@@ -85,11 +96,12 @@ final class FlowReader {
     return records;
   }
 
-  private void skipOtherProtocol(int etherType, ExportSink sink) {
+  private void skipOtherProtocol(DataRecord data, ExportSink sink) {
+    int etherType = (int) data.value(Element.ETHER_TYPE);
     if (etherType == 0 || OtherProtocols.includes(etherType)) {
       stream.counters.add(Counter.FRAMES_NOT_IP);
     } else {
-      sink.lose(Counter.SETS_UNUSABLE);
+      stream.skipUnusable(data, sink);
     }
   }
 
@@ -103,7 +115,6 @@ final class FlowReader {
       clock.trustUptime();
     }
     long input = template.input(data.bytes(), data.at());
-    findRate(data, input, sink);
     RouterFacts facts = stream.facts;
     facts.sawInput(input);
     if (namesOnlyPhysicalPort && !facts.listsPhysicalPorts(edges, input)) {
@@ -119,9 +130,10 @@ final class FlowReader {
       return;
     }
     Place place = facts.place(edges, input, leaving, sink);
-    // A monitor on egress always knows the output port. Junos gives every flow the direction 255.
+    findRate(data, place != Place.TRANSIT || countsOtherDirection, sink);
+    // Junos gives every flow the direction 255.
     boolean isStated = data.has(Element.DIRECTION) && (direction == INGRESS || direction == EGRESS);
-    if (place == Place.EDGE && !isStated && data.value(Element.EGRESS_INTERFACE) != 0) {
+    if (place == Place.EDGE && !isStated && mayBeFromEgress(data, input)) {
       sink.meteredEitherWay();
     }
     if (mayBePeriodic && place != Place.TRANSIT) {
@@ -135,9 +147,29 @@ final class FlowReader {
     }
   }
 
-  private void findRate(DataRecord data, long input, ExportSink sink) {
-    boolean isKnown =
-        rateChanges == stream.changes && (!stream.facts.ratesAreByInterface || input == rateInput);
+  /**
+   * A monitor on egress always knows the output port, if the template has a place for it. A probe,
+   * or a program on this host that knows no ports, forwards nothing.
+   */
+  private boolean mayBeFromEgress(DataRecord data, long input) {
+    return data.has(Element.EGRESS_INTERFACE)
+        ? data.value(Element.EGRESS_INTERFACE) != 0
+        : !stream.comesFromProbe && (input != 0 || !stream.isOnThisHost);
+  }
+
+  /**
+   * @param counts whether any count or bound will rest on the rate
+   */
+  private void findRate(DataRecord data, boolean counts, ExportSink sink) {
+    boolean isKnown = rateChanges == stream.changes && (rateCounts || !counts);
+    if (!isKnown && namingChanges != stream.facts.rateChanges) {
+      namingChanges = stream.facts.rateChanges;
+      namingElements = stream.rates.namingElements(template, sink);
+      rateElements =
+          Stream.concat(StatedRate.ELEMENTS.stream().filter(template::has), namingElements.stream())
+              .toArray(Element[]::new);
+      rateValues = new long[rateElements.length];
+    }
     for (int i = 0; i < rateElements.length; i++) {
       long value = data.value(rateElements[i]);
       isKnown &= value == rateValues[i];
@@ -145,13 +177,9 @@ final class FlowReader {
     }
     if (!isKnown) {
       rateChanges = stream.changes;
-      rateInput = input;
-      flow.samplingRate = stream.rates.of(data, sink.latestArrivalMs(), sink.promisedRate());
-      assumedAllMonitorsSample = stream.rates.assumedAllMonitorsSample();
+      rateCounts = counts;
+      flow.samplingRate = stream.rates.of(data, namingElements, counts, sink);
       mayBePeriodic = flow.samplingRate > 1 && stream.rates.mayBePeriodic(data);
-    }
-    if (assumedAllMonitorsSample && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
-      sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
     }
   }
 
@@ -161,8 +189,16 @@ final class FlowReader {
       sink.lose(Counter.SETS_UNUSABLE);
       return;
     }
+    if ((countsOtherDirection && data.hasReverseTraffic())
+        || (hasOtherCounters
+            && template.otherCounters().most(Kind.PACKET_DELTA, false, data) > 1)) {
+      stream.skipUnusable(data, sink);
+    }
     Outcome outcome =
         template.appendPacket(data.bytes(), data.at(), FlowClock.sampledMs(data), one);
+    if (outcome.hasRecord() && FrameParser.isLongerThanFrame(one, data.value(Element.FRAME_SIZE))) {
+      outcome = Outcome.DAMAGED;
+    }
     if (outcome.hasRecord()) {
       sink.sampledAt(one, flow.samplingRate, place);
     }
@@ -181,79 +217,114 @@ final class FlowReader {
     template.append(data.bytes(), data.at(), endMs, one);
     stream.facts.exportsIpv6 |= Header.isV6(one.header[0]);
     describeCounts(data, Element.PACKETS, Element.BYTES, absentFields);
-    passFlow(data, clock.durationMs(data), place, sink);
+    passFlow(hasOtherCounters ? checkOtherCounters(data, false, place, sink) : place, false, sink);
     if (countsOtherDirection) {
-      readReverse(data, endMs, leaving, sink);
-      boundOutCounts(data, endMs, sink);
+      boundOutCounts(data, endMs, place, sink);
+      readReverse(data, leaving, sink);
     }
   }
 
+  /**
+   * Compares the deltas that were just appended with that direction's other counters. Where those
+   * show more, the flow becomes a bound if it has totals, and otherwise costs the open epochs.
+   *
+   * @return the place to pass it on with
+   */
+  private Place checkOtherCounters(DataRecord data, boolean reverse, Place place, ExportSink sink) {
+    OtherCounters others = template.otherCounters();
+    boolean isEmpty = (one.packets[0] | one.bytes[0]) == 0;
+    boolean hasNewTotals = false;
+    if (others.most(Kind.TOTAL, reverse, data) > 0) {
+      // An idle flow's last record repeats the start or the end of the one before.
+      long hash = others.hashTotals(ExportedFlow.keyHash(one), reverse, data);
+      long end = clock.startStamp() + clock.durationMs();
+      boolean hadStart = stream.totals.see(Hashing.chain(hash, clock.startStamp()));
+      boolean hadEnd =
+          clock.durationMs() == 0 ? hadStart : stream.totals.see(Hashing.chain(hash, end));
+      hasNewTotals = !hadStart && !hadEnd;
+    }
+    if (others.most(Kind.PACKET_DELTA, reverse, data) <= one.packets[0]
+        && !(isEmpty && (hasNewTotals || others.most(Kind.DELTA, reverse, data) > 0))) {
+      return place;
+    }
+    if (place == Place.TRANSIT || place == Place.LEAVING) {
+      // It is not counted, but shows that its port has traffic.
+      one.packets[0] = Math.max(1, one.packets[0]);
+      return place;
+    }
+    Element packets = reverse ? Element.REVERSE_TOTAL_PACKETS : Element.TOTAL_PACKETS;
+    Element bytes = reverse ? Element.REVERSE_TOTAL_BYTES : Element.TOTAL_BYTES;
+    if (data.value(packets) < Math.max(1, others.most(Kind.PACKET_DELTA, reverse, data))
+        || data.value(bytes) <= 0
+        || template.has32Bits(bytes)) {
+      sink.lose(Counter.RECORDS_UNCOUNTED);
+      return place;
+    }
+    one.packets[0] = data.value(packets);
+    one.bytes[0] = data.value(bytes);
+    describeCounts(data, packets, bytes, flow.absentFields);
+    return Place.ONLY_IN_TOTALS;
+  }
+
   /** The other direction of a biflow (RFC 5103) entered by the interface that the first left by. */
-  private void readReverse(DataRecord data, long endMs, boolean leaving, ExportSink sink) {
-    if (data.value(Element.REVERSE_PACKETS) == 0 && data.value(Element.REVERSE_BYTES) == 0) {
+  private void readReverse(DataRecord data, boolean leaving, ExportSink sink) {
+    long output = data.value(Element.EGRESS_INTERFACE);
+    if (!data.hasReverseTraffic() || edges.isInCore(output)) {
       return;
     }
-    if (!data.has(Element.REVERSE_PACKETS) || !data.has(Element.REVERSE_BYTES)) {
+    if (data.has(Element.REVERSE_PACKETS) != data.has(Element.REVERSE_BYTES)) {
       sink.lose(Counter.SETS_UNUSABLE);
     } else if (edges.isAll() && !leaving) {
-      passReverse(data, endMs, Place.EDGE, sink);
-    } else if (!data.has(Element.EGRESS_INTERFACE)
-        || edges.contains(data.value(Element.EGRESS_INTERFACE))) {
+      passReverse(data, Place.EDGE, sink);
+    } else if (!data.has(Element.EGRESS_INTERFACE) || edges.contains(output)) {
       // That interface's own monitor may or may not export the same packets.
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
-    } else if (data.value(Element.EGRESS_INTERFACE) == 0) {
-      passReverse(data, endMs, Place.UNKNOWN_INTERFACE, sink);
+    } else {
+      passReverse(data, output == 0 ? Place.UNKNOWN_INTERFACE : Place.TRANSIT, sink);
     }
   }
 
   /**
    * Elements 23 and 24 hold what left a router, or at some probes the replies. So they may be
-   * traffic that entered by the flow's output.
+   * traffic that entered by the flow's output, or the only count of what entered by its input.
    */
-  private void boundOutCounts(DataRecord data, long endMs, ExportSink sink) {
+  private void boundOutCounts(DataRecord data, long endMs, Place place, ExportSink sink) {
     long outPackets = data.value(Element.OUT_PACKETS);
     long outBytes = data.value(Element.OUT_BYTES);
+    long packets = data.value(Element.PACKETS);
     boolean mayBeReplies =
-        (outPackets > 0 || outBytes > 0)
+        (outPackets | outBytes) != 0
             && sink.mayCountReplies(
-                OutCounts.of(
-                    data.value(Element.PACKETS), data.value(Element.BYTES), outPackets, outBytes));
+                OutCounts.of(packets, data.value(Element.BYTES), outPackets, outBytes));
     long output = data.value(Element.EGRESS_INTERFACE);
-    if (!mayBeReplies || (output != 0 && !edges.contains(output))) {
+    boolean mayBeOnlyCount = packets == 0 && place != Place.TRANSIT;
+    if (!mayBeReplies || (edges.isInCore(output) && !mayBeOnlyCount)) {
       return;
     }
-    if (outBytes <= 0) {
+    boolean isUnlisted = output != 0 && edges.omits(output);
+    if (outBytes <= 0 && !isUnlisted) {
       sink.lose(Counter.RECORDS_POSSIBLE_REPLIES);
     } else {
       one.size = 0;
       template.append(data.bytes(), data.at(), endMs, one);
       one.packets[0] = outPackets > 0 ? outPackets : Math.max(1, outBytes / SHORTEST_PACKET_BYTES);
       one.bytes[0] = outBytes;
+      one.setLastInIf(output);
       describeCounts(
           data, Element.OUT_PACKETS, Element.OUT_BYTES, template.absentFields(/* reverse= */ true));
-      passFlow(data, clock.durationMs(data), Place.POSSIBLE_REPLIES, sink);
+      passFlow(isUnlisted ? Place.TRANSIT : Place.POSSIBLE_REPLIES, false, sink);
     }
   }
 
-  /** It has the first direction's start and end, unless it states its own. */
-  private void passReverse(DataRecord data, long forwardEndMs, Place place, ExportSink sink) {
-    long durationMs = clock.durationMs(data);
-    long startMs = data.value(Element.REVERSE_START_MS);
-    long endMs = data.value(Element.REVERSE_END_MS);
-    endMs = endMs > 0 ? endMs : forwardEndMs;
-    if (startMs > 0 && endMs > 0) {
-      durationMs = FlowClock.plausible(endMs - startMs);
-    } else if (durationMs >= 0 && forwardEndMs > 0) {
-      durationMs = FlowClock.plausible(durationMs + endMs - forwardEndMs);
-    }
+  private void passReverse(DataRecord data, Place place, ExportSink sink) {
     one.size = 0;
-    template.appendReverse(data.bytes(), data.at(), endMs, one);
+    template.appendReverse(data.bytes(), data.at(), clock.beginReverse(data), one);
     describeCounts(
         data,
         Element.REVERSE_PACKETS,
         Element.REVERSE_BYTES,
         template.absentFields(/* reverse= */ true));
-    passFlow(data, durationMs, place, sink);
+    passFlow(checkOtherCounters(data, true, place, sink), true, sink);
   }
 
   /** Says that the flow that was just appended has its counts in these elements. */
@@ -264,20 +335,27 @@ final class FlowReader {
   }
 
   /** Completes the flow that was just appended. */
-  private void passFlow(DataRecord data, long durationMs, Place place, ExportSink sink) {
+  private void passFlow(Place place, boolean reverse, ExportSink sink) {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
-    boolean isUptime = clock.isInUptime(data);
+    boolean isUptime = clock.isInUptime();
+    long durationMs = clock.durationMs();
+    StampResolution resolution = reverse ? replyStamps : stamps;
     long endMs = one.timeMs[0];
-    long start = clock.startStamp(data, endMs - durationMs);
+    long start = clock.startStamp();
     boolean atExport = endMs >= clock.exportMs();
     if (durationMs != ExportSink.NO_TIME
-        && stamps.observe(start, start + durationMs, isUptime, atExport, sink.latestArrivalMs())) {
+        && resolution.observe(
+            start, start + durationMs, isUptime, atExport, sink.latestArrivalMs())) {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
     flow.durationMs = durationMs;
     flow.startStamp = start;
     flow.laterMs =
-        clock.placeEarliest(one, start, isUptime, inWholeSeconds || stamps.isWholeSeconds());
+        clock.placeEarliest(
+            one,
+            start,
+            isUptime,
+            (reverse ? repliesInWholeSeconds : inWholeSeconds) || resolution.isWholeSeconds());
     // pmacct gives later fragments the first one's ports, and softflowd gives up on long headers.
     flow.mayBeFragment =
         !template.isPmaccts() && (!stream.comesFromProbe || isUdpOverIpv4(one.header[0]));

@@ -34,6 +34,11 @@ final class FlowSequence {
 
   private int highest;
 
+  // Of the last header, whether or not its records could be counted.
+  private int headerSequence;
+  private long headerSeconds = -1;
+  private long headerUptimeMs;
+
   /** Whether this datagram is the next, and no number has come twice, as from two exporters. */
   boolean isNextDatagram(int sequence) {
     return known && !repeated && sequence == last + 1;
@@ -62,10 +67,21 @@ final class FlowSequence {
     return forgotten ? 0 : sequence - last - Math.min(lastFlows, flows);
   }
 
-  /** Before {@link #followsRecords}: whether the numbers fell back further than a swap explains. */
-  boolean beginsAgain(int sequence) {
-    boolean wrapped = sequence - last >= 0 && sequence - last < MOST_RECORDS;
-    return known && !wrapped && Integer.compareUnsigned(sequence, last >>> 1) < 0;
+  /**
+   * Takes each header, and says whether its exporter has restarted. A datagram that was overtaken
+   * falls back too, but not far, and it is stamped no later than the one before. An uptime that
+   * wraps leaves the numbers in sequence.
+   */
+  boolean beginsAgain(int sequence, long exportSeconds, long uptimeMs) {
+    int step = sequence - headerSequence;
+    boolean wrapped = step >= 0 && step < MOST_RECORDS;
+    boolean fellFar = !wrapped && Integer.compareUnsigned(sequence, headerSequence >>> 1) < 0;
+    boolean fell = step < 0 || (step != 1 && uptimeMs < headerUptimeMs);
+    boolean restarted = headerSeconds >= 0 && (fellFar || (fell && exportSeconds > headerSeconds));
+    headerSequence = sequence;
+    headerSeconds = exportSeconds;
+    headerUptimeMs = uptimeMs;
+    return restarted;
   }
 
   boolean followsRecords(int sequence, int flows, int options, int templates) {

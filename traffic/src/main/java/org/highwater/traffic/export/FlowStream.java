@@ -17,6 +17,7 @@ import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.LossTotals;
+import org.highwater.traffic.ipfix.SeenTotals;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
 import org.highwater.traffic.packet.OtherProtocols;
@@ -30,8 +31,8 @@ final class FlowStream implements ExportStream {
   private static final int NETFLOW = 9;
   private static final int NETFLOW_HEADER = 20;
 
-  /** Chosen, not measured: all 64 streams of a router then take at most 8 MB. */
-  private static final int MAX_TEMPLATE_BYTES = 128 << 10;
+  /** Chosen, not measured: all 64 streams of a router then take at most 16 MB. */
+  private static final int MAX_TEMPLATE_BYTES = 256 << 10;
 
   /** A set is padded to a multiple of 4 bytes, and not always with zeros. */
   private static final int LONGEST_PADDING = 3;
@@ -42,6 +43,8 @@ final class FlowStream implements ExportStream {
   final SamplingRates rates = new SamplingRates();
   final FlowClock clock = new FlowClock();
   final RecordBatch one;
+  final SeenTotals totals = new SeenTotals();
+  final boolean isOnThisHost;
   RouterFacts facts = new RouterFacts();
   boolean carriedFlows;
   boolean carriedPackets;
@@ -70,8 +73,9 @@ final class FlowStream implements ExportStream {
   private boolean counted;
   private boolean traffic;
 
-  FlowStream(long domain, EdgeInterfaces edges, Counters counters, RecordBatch one) {
-    this.domain = domain;
+  FlowStream(StreamId id, EdgeInterfaces edges, Counters counters, RecordBatch one) {
+    domain = id.domain();
+    isOnThisHost = id.sender().isLoopbackAddress();
     rates.join(facts, domain);
     this.one = one;
     this.edges = edges;
@@ -158,13 +162,13 @@ final class FlowStream implements ExportStream {
   }
 
   @Override
-  public boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
-    return rates.anyUnconfirmed(fromMs, untilMs, promisedRate);
+  public boolean hasUnconfirmedRate(long fromMs, long closeMs, long untilMs, ExportSink sink) {
+    return rates.anyUnconfirmed(fromMs, closeMs, untilMs, sink);
   }
 
   @Override
-  public @Nullable EarlierRates ratesForNextRun(int promisedRate) {
-    return rates.forNextRun(promisedRate);
+  public @Nullable EarlierRates ratesForNextRun() {
+    return facts.ratesForNextRun();
   }
 
   @Override
@@ -173,9 +177,8 @@ final class FlowStream implements ExportStream {
   }
 
   @Override
-  public boolean expectsRate(long fromMs, long untilMs, long nowMs, long latestMs) {
-    return (!comesFromProbe && rates.awaitsFirstStatement(nowMs))
-        || rates.anyExpected(fromMs, untilMs, latestMs);
+  public boolean expectsRate(long fromMs, long untilMs, long latestMs) {
+    return rates.anyExpected(fromMs, untilMs, latestMs);
   }
 
   @Override
@@ -189,6 +192,9 @@ final class FlowStream implements ExportStream {
   }
 
   private void readNetflow(byte[] datagram, int length, ExportSink sink) {
+    if (sequence.beginsAgain(i32(datagram, 12), u32(datagram, 8), u32(datagram, 4))) {
+      forgetEarlierRun();
+    }
     if (!sequence.followsDatagram(i32(datagram, 12))) {
       sink.lose(Counter.SEQUENCE_GAPS);
     }
@@ -204,7 +210,8 @@ final class FlowStream implements ExportStream {
     }
     sink.exported(u32(datagram, 4) * 1000);
     clock.beginIpfix(u32(datagram, 4));
-    if (sequence.beginsAgain(i32(datagram, 8))) {
+    if (sequence.beginsAgain(i32(datagram, 8), u32(datagram, 4), /* uptimeMs= */ 0)) {
+      forgetEarlierRun();
       clock.forgetBoot();
     }
     readSets(false, datagram, IpfixDecoder.MESSAGE_HEADER, length, sink);
@@ -221,6 +228,13 @@ final class FlowStream implements ExportStream {
     } else {
       sink.lose(Counter.SEQUENCE_GAPS);
     }
+  }
+
+  /** A new run may give a template's number another layout, and a sampler's another rate. */
+  private void forgetEarlierRun() {
+    templates.clear();
+    templatesChanged = true;
+    rates.forget();
   }
 
   private void readSets(boolean netflow, byte[] datagram, int start, int end, ExportSink sink) {
@@ -278,6 +292,9 @@ final class FlowStream implements ExportStream {
       while (data.next()) {
         options++;
         readOptions(data, sink);
+        if (template.hasAddresses() && data.hasTraffic()) {
+          skipUnusable(data, sink);
+        }
       }
     } else if (template.describesTraffic() || template.describesPackets()) {
       int records = readerOf(data).readSet(data, sink);
@@ -286,14 +303,27 @@ final class FlowStream implements ExportStream {
     } else {
       while (data.next()) {
         flows++;
-        if (!template.describesEvents()
+        if ((!template.describesEvents() || data.hasTraffic())
             && !OtherProtocols.includes((int) data.value(Element.ETHER_TYPE))) {
           // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
-          sink.lose(Counter.SETS_UNUSABLE);
+          skipUnusable(data, sink);
         }
       }
     }
     requirePadding(bytes, data.at(), end);
+  }
+
+  /** A record that cannot be read costs nothing if all that it counts entered from the core. */
+  void skipUnusable(DataRecord data, ExportSink sink) {
+    boolean mayHaveReplies =
+        data.hasReverseTraffic()
+            || (data.value(Element.OUT_BYTES) | data.value(Element.OUT_PACKETS)) != 0;
+    if (edges.isInCore(data.value(Element.INGRESS_INTERFACE))
+        && (!mayHaveReplies || edges.isInCore(data.value(Element.EGRESS_INTERFACE)))) {
+      counters.add(Counter.RECORDS_NOT_EDGE);
+    } else {
+      sink.lose(Counter.SETS_UNUSABLE);
+    }
   }
 
   private void readOptions(DataRecord data, ExportSink sink) {

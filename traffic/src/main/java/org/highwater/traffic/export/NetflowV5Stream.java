@@ -93,13 +93,19 @@ final class NetflowV5Stream implements ExportStream {
     int sampling = u16(datagram, 22);
     int rate = sampling == sink.promisedRate() ? sampling : sampling & 0x3fff;
     sink.exported(u32(datagram, 8) * 1000);
-    if (rate > 1 && rate != sampling && sampling >>> 14 == SamplingRates.PERIODIC) {
+    if (rate > 1 && rate != sampling && sampling >>> 14 == StatedRate.PERIODIC) {
       sink.sampledPeriodically();
     }
     if (rate != lastRate) {
       sink.rateChanged(
           lastRate, lastRate == ExportSink.UNSTATED_RATE ? 0 : sink.earliestArrivalMs(), rate);
       lastRate = rate;
+    }
+    if (rate != ExportSink.UNSTATED_RATE) {
+      facts.carriedRate(rate, sink);
+    } else if (sink.promisedRate() != rate && facts.contradicts(sink.promisedRate())) {
+      // This format has no options to wait for, so only a contradiction ends the configured rate.
+      rate = ExportSink.UNUSABLE_RATE;
     }
     for (int at = HEADER_BYTES;
         at < HEADER_BYTES + count * RECORD_BYTES && !routes;

@@ -14,6 +14,9 @@ public enum Place {
   /** Elements 23 and 24 count them, so they are either a flow's replies or that flow as it left. */
   POSSIBLE_REPLIES,
 
+  /** Only a flow's totals count them, so earlier records may have had some of them. */
+  ONLY_IN_TOTALS,
+
   /** They were leaving, and had entered by an edge interface, which should have exported them. */
   LEAVING
 }

@@ -28,6 +28,6 @@ public enum Protocol {
     }
     return FlowStream.version(id) == NetflowV5Stream.VERSION
         ? new NetflowV5Stream(edges, scratch)
-        : new FlowStream(id.domain(), edges, counters, scratch);
+        : new FlowStream(id, edges, counters, scratch);
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.traffic.export;
 
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -9,6 +10,8 @@ import java.util.SequencedMap;
 import java.util.Set;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.ipfix.Element;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +44,22 @@ final class RouterFacts {
   /** Whether packets pass several selectors in turn, so that no one selector's rate is theirs. */
   boolean chainsSelectors;
 
-  /** Whether options in any domain have stated the rate of an interface. */
-  boolean ratesAreByInterface;
+  /** The elements by which options in any domain have picked the records that a rate is for. */
+  final Set<Element> namesOfRates = EnumSet.noneOf(Element.class);
+
+  /** Counts the changes that may give a record another rate than the last one like it had. */
+  long rateChanges;
+
+  /** Whether a template of options has had a place for a rate. */
+  boolean announcesRates;
+
+  /** Whether options have stated a rate, or a record has refuted the setting, in this run. */
+  boolean statesRates;
+
+  private int lastStatedRate = ExportSink.UNSTATED_RATE;
+
+  /** The configured rate, if the router has stated rates against the operator's word; or 0. */
+  private int refutedRate;
 
   boolean exportsIpv6;
 
@@ -50,10 +67,47 @@ final class RouterFacts {
   private boolean listsPhysicalPorts;
 
   void statedRates(long domain, SamplingRates rates) {
-    ratesByDomain.putLast(domain, rates);
+    rateChanges += rates.equals(ratesByDomain.putLast(domain, rates)) ? 0 : 1;
     if (ratesByDomain.size() > MAX_DOMAINS) {
       ratesByDomain.pollFirstEntry();
     }
+  }
+
+  /** Takes a rate that options have stated. */
+  void statedRate(int rate, ExportSink sink) {
+    lastStatedRate = rate;
+    if (!statesRates) {
+      statesRates = true;
+      rateChanges++;
+      int promised = sink.promisedRate();
+      refutedRate =
+          promised != 0 && sink.mayAssume(StatedFact.SENDS_NO_SAMPLING_RATE) ? promised : 0;
+    }
+  }
+
+  /**
+   * Takes a rate that a record or a header states for itself. That announces no options, so it
+   * matters to other records only if it contradicts their configured rate. Against a rate of 1,
+   * each such record costs its own epochs.
+   */
+  void carriedRate(int rate, ExportSink sink) {
+    if (sink.promisedRate() > 1 && rate != sink.promisedRate()) {
+      if (usedUnstatedRate && !contradicts(sink.promisedRate())) {
+        sink.rateChanged(ExportSink.UNSTATED_RATE, 0, rate);
+      }
+      statedRate(rate, sink);
+    }
+  }
+
+  /** Whether the router's latest word, or any of its options, gives another rate. */
+  boolean contradicts(int rate) {
+    return statesRates
+        && (lastStatedRate != rate || rates().stream().anyMatch(each -> each.contradicts(rate)));
+  }
+
+  /** Null if the router is not known to state rates. */
+  @Nullable EarlierRates ratesForNextRun() {
+    return statesRates ? new EarlierRates(refutedRate) : earlierRates;
   }
 
   Collection<SamplingRates> rates() {

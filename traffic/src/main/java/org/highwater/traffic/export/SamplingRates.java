@@ -3,7 +3,7 @@ package org.highwater.traffic.export;
 import static org.highwater.traffic.export.ExportSink.UNSTATED_RATE;
 import static org.highwater.traffic.export.ExportSink.UNUSABLE_RATE;
 
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -12,183 +12,133 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.flow.Hashing;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.export.RateScope.Cover;
 import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The packet sampling rates that an exporter has stated in options records. A router announces a
- * new rate only with its next options, so a rate is known only up to when it was last stated.
+ * Decides the sampling rate of each record of one stream, and whether the router has confirmed it.
+ * A record has the first of these:
  *
- * <p>Each observation domain has a table. Its records take a rate from another domain of the router
- * if that speaks for the whole device, as IOS XE's domain of options does. Any other domain's rate
- * can only contradict the one that the operator promised.
+ * <ol>
+ *   <li>The rate that it states itself.
+ *   <li>That of the narrowest options that surely cover it, by the rules of {@link RateScope}.
+ *   <li>That of all the options that perhaps cover it, if the operator says that all monitors
+ *       sample. If none does, that of all the stream's options, if the configured rate agrees too.
+ *   <li>The configured rate. That stands by itself only if the router sends no rates. Otherwise it
+ *       is provisional, until options that cover the record agree with it.
+ * </ol>
+ *
+ * <p>Statements that disagree give no rate. A router announces a new rate only with its next
+ * options, so a rate is known only up to when it was last stated. See journal/scopes-of-rates.md.
  */
 final class SamplingRates {
   /** Chosen, not measured: more samplers or interfaces than one line card has. */
   private static final int MAX_SCOPES = 1024;
 
-  /** The selectorAlgorithms that pick 1 packet in n (RFC 5477): by count, n of N, and by chance. */
-  private static final Set<Long> ONE_IN_N = Set.of(1L, 3L, 4L);
+  /** The kinds of record that are remembered: four templates for each of those scopes. */
+  private static final int MAX_KINDS = 4 * MAX_SCOPES;
 
-  /** The mode or algorithm that takes every nth packet, in every format. */
-  static final int PERIODIC = 1;
+  private static final class Statement {
+    final RateScope scope;
 
-  /** A rate that is no coarser may be meant as it stands, even if it looks byte-swapped. */
-  private static final int COARSEST_USUAL_RATE = 65_536;
+    /** Whether the exporter cannot change it without announcing a new run. */
+    final boolean isFixed;
 
-  /** The usual interval of options, which is a minute, and time for them to be late. */
-  private static final int FIRST_OPTIONS_MS = 62_000;
-
-  private static final List<Element> RATES =
-      List.of(
-          Element.SAMPLING_INTERVAL,
-          Element.SAMPLER_INTERVAL,
-          Element.PACKET_SPACE,
-          Element.SAMPLE_POPULATION,
-          Element.SAMPLING_PROBABILITY);
-
-  /** All the elements by which a record can say how it was sampled, its sampler's name apart. */
-  private static final List<Element> OF_SAMPLING =
-      List.of(
-          Element.SAMPLING_INTERVAL,
-          Element.SAMPLING_ALGORITHM,
-          Element.SAMPLER_MODE,
-          Element.SAMPLER_INTERVAL,
-          Element.SELECTOR_ALGORITHM,
-          Element.PACKET_INTERVAL,
-          Element.PACKET_SPACE,
-          Element.TIME_SPACE,
-          Element.SAMPLE_SIZE,
-          Element.SAMPLE_POPULATION,
-          Element.SAMPLING_PROBABILITY,
-          Element.FLOW_SELECTOR_ALGORITHM,
-          Element.FLOW_SPACING,
-          Element.FLOW_TIME_SPACING);
-
-  private static class Statement {
     int rate = UNSTATED_RATE;
     long statedMs;
-
     long intervalMs = StatedTimeouts.LONGEST_INTERVAL_MS;
 
+    /** Whether the router has stopped repeating it, while it repeats others. */
+    boolean hasLapsed;
+
     long usedMs = Long.MIN_VALUE;
-  }
 
-  /** The rate that some statements all have, which is unusable if they differ. */
-  private static final class Agreement extends Statement {
-    private final Map<Integer, Integer> scopesByRate = new HashMap<>();
-    private boolean overflowed;
-
-    void replace(int before, int after) {
-      scopesByRate.merge(after, 1, Integer::sum);
-      remove(before);
-    }
-
-    void remove(int lapsed) {
-      scopesByRate.computeIfPresent(lapsed, (unused, scopes) -> scopes == 1 ? null : scopes - 1);
-      rate =
-          scopesByRate.size() == 1 && !overflowed
-              ? scopesByRate.keySet().iterator().next()
-              : UNUSABLE_RATE;
-    }
-
-    /** Takes a statement for which there is no room. */
-    void overflow(int other) {
-      overflowed |= other != rate;
-      rate = overflowed ? UNUSABLE_RATE : rate;
+    Statement(RateScope scope, boolean isFixed) {
+      this.scope = scope;
+      this.isFixed = isFixed;
     }
   }
 
-  private final Map<Long, Statement> bySampler = new HashMap<>();
-  private final Map<Long, Statement> byInterface = new HashMap<>();
-  private final Map<Long, Statement> byTemplate = new HashMap<>();
-  private final Map<Long, Statement> byOtherScope = new HashMap<>();
+  /** What the options say of one kind of record. Without grounds, its rate is unstated. */
+  private record Finding(int rate, List<Statement> grounds, boolean isSure) {}
 
-  /** Of the scopes that no record names, such as the domain, a line card or a process. */
-  private final Agreement ofDomain = new Agreement();
+  private final Map<RateScope, Statement> statements = new HashMap<>();
 
-  /** Of the samplers and interfaces, for records that name none of them. */
-  private final Agreement unanimous = new Agreement();
+  /** Those that this stream's records have been scaled by, other streams' too. */
+  private final Set<Statement> used = new HashSet<>();
 
-  /** Those that records have taken for want of one of their own scope, other domains' too. */
-  private final Set<Statement> fallbacks = new HashSet<>();
+  /** The kinds of record that have a provisional rate, each with the time of the last. */
+  private final Map<Map<Element, Long>, Long> provisional = new HashMap<>();
 
-  private boolean assumedAllMonitorsSample;
+  // These hold until the router's count of changes moves on.
+  private final Map<Map<Element, Long>, Finding> findings = new HashMap<>();
+  private long findingsChanges;
+
   private RouterFacts router = new RouterFacts();
   private long domain;
   private boolean carriesTraffic;
-  private boolean describesDevice;
-  private boolean hasTemplateOfRates;
+  private boolean announcesRates;
+  private boolean namesSamplers;
+  private long lapsesCheckedMs;
 
-  /** When a record was first left to the promised rate, though options of rates were due. */
-  private long promiseUsedSinceMs = Long.MAX_VALUE;
+  /** Whether options have come with a place for a rate and none in it, as without a sampler. */
+  private boolean leftRateEmpty;
 
-  /** Whether {@link #ofDomain} is expressly about one line card or domain, and which domain. */
-  private boolean describesOnePart;
-
-  private long describedDomain;
-
-  /** Whether the exporter cannot change its rate without announcing a new run. */
-  private boolean fixed;
-
-  /** Whether some template of records has had a place for a sampler. */
-  private boolean samplersAreNamed;
-
-  /** Whether options have stated the rate of a particular interface. Number 0 is none. */
-  private boolean interfacesAreNamed;
-
-  /** Before the first record: shares rates with the other domains of this router. */
+  /** Before the first record: shares rates with the other streams of this router. */
   void join(RouterFacts facts, long ownDomain) {
     router = facts;
     domain = ownDomain;
   }
 
-  /** Takes the templates in force, after a change. */
+  /** Takes the templates in force, after a template set. */
   void learn(Templates templates) {
-    samplersAreNamed |= templates.any(each -> !each.isOptions() && samplerElement(each) != null);
-    router.samplersAreNamed |= samplersAreNamed;
+    boolean names = templates.any(each -> !each.isOptions() && RateScope.namesSampler(each));
+    boolean carries = templates.any(each -> each.describesTraffic() || each.describesPackets());
+    boolean announces = templates.any(each -> each.isOptions() && StatedRate.hasPlaceIn(each));
+    if ((names && !namesSamplers)
+        || (carries && !carriesTraffic)
+        || (announces && !announcesRates)) {
+      router.rateChanges++;
+    }
+    namesSamplers |= names;
+    carriesTraffic |= carries;
+    announcesRates |= announces;
+    router.samplersAreNamed |= names;
+    router.announcesRates |= announces;
     router.chainsSelectors |= templates.any(Template::chainsSelectors);
-    carriesTraffic |= templates.any(each -> each.describesTraffic() || each.describesPackets());
-    hasTemplateOfRates =
-        templates.any(each -> each.isOptions() && RATES.stream().anyMatch(each::has));
+  }
+
+  /** The exporter has restarted, so nothing that it has stated holds. */
+  void forget() {
+    statements.clear();
+    leftRateEmpty = false;
+    router.rateChanges++;
   }
 
   /** Returns the rate that the record states. */
   int learn(DataRecord options, ExportSink sink) {
-    int rate = stated(options, sink.promisedRate());
+    int rate = StatedRate.in(options, sink.promisedRate());
     if (rate == UNSTATED_RATE) {
+      leftRateEmpty |= StatedRate.hasPlaceIn(options.template());
       return rate;
     }
-    fixed = options.template().describesProbeRun();
-    describesDevice = options.template().isAboutDevice();
-    if (!fixed) {
+    boolean isFixed = options.template().describesProbeRun();
+    if (!isFixed) {
       router.statedRates(domain, this);
+      router.statedRate(rate, sink);
     }
-    if (!selectsFlows(options)) {
+    if (!StatedRate.selectsFlows(options)) {
       router.flowSelectors.remove(selectorScope(options));
     } else if (router.flowSelectors.size() < MAX_SCOPES) {
       router.flowSelectors.add(selectorScope(options));
     }
     learnMode(options, rate, sink.earliestArrivalMs());
-    Element sampler = samplerElement(options.template());
-    if (sampler != null) {
-      put(bySampler, options.value(sampler), rate, unanimous, sink);
-      forgetLapsedSamplers(sink.earliestArrivalMs());
-    } else if (options.has(Element.INGRESS_INTERFACE)) {
-      long ingress = options.value(Element.INGRESS_INTERFACE);
-      interfacesAreNamed |= ingress != 0;
-      router.ratesAreByInterface = true;
-      put(byInterface, ingress, rate, unanimous, sink);
-    } else if (options.has(Element.TEMPLATE_ID)) {
-      put(byTemplate, options.value(Element.TEMPLATE_ID), rate, null, sink);
-    } else {
-      describesOnePart = options.has(Element.LINE_CARD) || options.value(Element.DOMAIN) != 0;
-      describedDomain = options.has(Element.DOMAIN) ? options.value(Element.DOMAIN) : domain;
-      put(byOtherScope, fixed ? 0 : options.scope(), rate, ofDomain, sink);
-    }
+    put(isFixed ? RateScope.STREAM : RateScope.of(options), isFixed, rate, sink);
     return rate;
   }
 
@@ -204,209 +154,257 @@ final class SamplingRates {
         .removeIf(
             statedMs ->
                 StatedTimeouts.hasLapsed(nowMs - statedMs, StatedTimeouts.LONGEST_INTERVAL_MS));
-    if (rate > 1 && saysPeriodic(options) && periodic.size() < MAX_SCOPES) {
+    if (rate > 1 && StatedRate.saysPeriodic(options) && periodic.size() < MAX_SCOPES) {
       periodic.put(scope, nowMs);
     }
   }
 
   /** Whether a sampled record says so, or any of its router's samplers. */
   boolean mayBePeriodic(DataRecord data) {
-    return !router.periodicSamplers.isEmpty() || saysPeriodic(data);
+    return !router.periodicSamplers.isEmpty() || StatedRate.saysPeriodic(data);
   }
 
-  /** An interval and a space define such a sampler (RFC 5477), unless another kind is named. */
-  private static boolean saysPeriodic(DataRecord data) {
-    long selector = data.value(Element.SELECTOR_ALGORITHM);
-    long algorithm = data.value(Element.SAMPLING_ALGORITHM);
-    long mode = data.value(Element.SAMPLER_MODE);
-    if ((selector | algorithm | mode) == 0) {
-      return data.value(Element.PACKET_INTERVAL) != 0 && data.value(Element.PACKET_SPACE) != 0;
+  /** Tells selectors apart, and a selector of flows from one of packets with the same scope. */
+  private long selectorScope(DataRecord options) {
+    long scope = Hashing.chain(options.scope(), options.value(Element.SELECTOR_ID));
+    boolean ofFlows =
+        Stream.of(Element.FLOW_SELECTOR_ALGORITHM, Element.FLOW_SPACING, Element.FLOW_TIME_SPACING)
+            .anyMatch(options::has);
+    return Hashing.chain(scope, 2 * domain + (ofFlows ? 1 : 0));
+  }
+
+  private void put(RateScope scope, boolean isFixed, int rate, ExportSink sink) {
+    boolean fits = statements.size() < MAX_SCOPES || statements.containsKey(scope);
+    Statement statement =
+        statements.computeIfAbsent(
+            fits ? scope : RateScope.OVERFLOW, key -> new Statement(key, isFixed));
+    boolean isNew = statement.rate == UNSTATED_RATE;
+    int next = fits || !contradicts(rate) ? rate : UNUSABLE_RATE;
+    if (isNew) {
+      router.namesOfRates.addAll(scope.names().keySet());
+      contradictEarlierRates(scope, rate, sink);
+    } else if (statement.rate != next) {
+      sink.rateChanged(statement.rate, statement.statedMs, rate);
     }
-    return selector == PERIODIC || algorithm == PERIODIC || mode == PERIODIC;
+    long nowMs = sink.earliestArrivalMs();
+    if (!isNew && nowMs - statement.statedMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {
+      statement.intervalMs = nowMs - statement.statedMs;
+    }
+    router.rateChanges += statement.rate != next || statement.hasLapsed ? 1 : 0;
+    statement.rate = next;
+    statement.statedMs = nowMs;
+    statement.hasLapsed = false;
+    checkLapses(nowMs);
   }
 
-  /**
-   * A sampler that the router has stopped describing, while it describes others, contradicts none.
-   */
-  private void forgetLapsedSamplers(long nowMs) {
-    if (unanimous.rate != UNUSABLE_RATE || router.samplersAreNamed) {
+  /** Until now the records of a new scope have had some other statement's rate, or the setting. */
+  private void contradictEarlierRates(RateScope scope, int rate, ExportSink sink) {
+    boolean reachesOthers = !carriesTraffic || (scope.domain() != 0 && scope.domain() != domain);
+    Stream.concat(used.stream(), reachesOthers ? allStatements() : Stream.empty())
+        .filter(each -> each.usedMs != Long.MIN_VALUE && each.rate != rate)
+        .filter(each -> !scope.excludes(each.scope.names()))
+        .findAny()
+        .ifPresent(each -> sink.rateChanged(each.rate, each.statedMs, rate));
+    if (router.usedUnstatedRate) {
+      sink.rateChanged(UNSTATED_RATE, 0, rate);
+    }
+  }
+
+  private void checkLapses(long nowMs) {
+    if (nowMs == lapsesCheckedMs) {
       return;
     }
-    for (Iterator<Statement> all = bySampler.values().iterator(); all.hasNext(); ) {
-      Statement each = all.next();
-      if (StatedTimeouts.hasLapsed(nowMs - each.statedMs, each.intervalMs)) {
-        all.remove();
-        unanimous.remove(each.rate);
+    lapsesCheckedMs = nowMs;
+    for (Statement each : statements.values()) {
+      if (!each.hasLapsed && StatedTimeouts.hasLapsed(nowMs - each.statedMs, each.intervalMs)) {
+        each.hasLapsed = true;
+        router.rateChanges++;
       }
     }
   }
 
-  /**
-   * The elements of a template on which a record's rate can depend, besides its input if {@link
-   * RouterFacts#ratesAreByInterface}.
-   */
-  static Element[] deciding(Template template) {
-    return Stream.concat(OF_SAMPLING.stream(), Stream.of(Element.SELECTOR_ID, Element.SAMPLER_ID))
-        .filter(template::has)
-        .toArray(Element[]::new);
+  /** This stream, and the latest of each domain that has stated rates. */
+  private Stream<SamplingRates> allStreams() {
+    return Stream.concat(Stream.of(this), router.rates().stream().filter(each -> !equals(each)));
+  }
+
+  private Stream<Statement> allStatements() {
+    return allStreams().flatMap(each -> each.statements.values().stream());
+  }
+
+  /** Whether any options of this stream give another rate. */
+  boolean contradicts(int rate) {
+    return statements.values().stream().anyMatch(each -> !each.hasLapsed && each.rate != rate);
   }
 
   /**
-   * The narrowest statement wins: the record's own, its sampler's, interface's, template's,
-   * domain's, then router's.
-   *
-   * @param promisedRate what the caller takes an unstated rate to be, if anything
+   * The elements that tell a template's records apart for their rates, until {@link
+   * RouterFacts#rateChanges} moves on. Options that are still to come may name any.
    */
-  int of(DataRecord data, long nowMs, int promisedRate) {
-    assumedAllMonitorsSample = false;
-    int rate = stated(data, promisedRate);
+  List<Element> namingElements(Template template, ExportSink sink) {
+    boolean mayBeProvisional = sink.promisedRate() != UNSTATED_RATE && !promiseStands(sink);
+    return RateScope.NAMING.stream()
+        .filter(template::has)
+        .filter(
+            each ->
+                each == Element.SAMPLER_ID
+                    || each == RateScope.SAMPLER
+                    || router.namesOfRates.contains(each)
+                    || (mayBeProvisional && statements.isEmpty() && used.isEmpty()))
+        .toList();
+  }
+
+  /**
+   * @param naming what {@link #namingElements} gives for its template
+   * @param counts whether any count or bound will rest on the rate
+   */
+  int of(DataRecord data, List<Element> naming, boolean counts, ExportSink sink) {
+    int rate = StatedRate.in(data, sink.promisedRate());
     if (!router.flowSelectors.isEmpty()) {
       return UNUSABLE_RATE;
     }
     if (rate != UNSTATED_RATE) {
+      router.carriedRate(rate, sink);
       return rate;
     }
     if (router.chainsSelectors) {
       return UNUSABLE_RATE;
     }
-    Statement found = named(data);
-    if (found == null && !byTemplate.isEmpty()) {
-      found = byTemplate.get((long) data.template().id);
+    if (statements.isEmpty() && router.rates().isEmpty() && promiseStands(sink)) {
+      router.usedUnstatedRate |= counts;
+      return UNSTATED_RATE;
     }
-    if (found != null) {
-      found.usedMs = nowMs;
-      return found.rate;
+    Map<Element, Long> names = RateScope.namesOfTraffic(data, naming);
+    Finding found = find(names, sink);
+    if (!counts) {
+      return found.rate();
     }
-    found = general(data);
-    if (found == null) {
-      return ofRouter(data, nowMs, promisedRate);
+    if (found.grounds().isEmpty()) {
+      return provisionalRate(names, sink);
     }
-    assumedAllMonitorsSample =
-        unanimous.equals(found) && needsPromise(found, data.template(), promisedRate);
-    return fallBackOn(found, nowMs);
+    use(found, sink.latestArrivalMs());
+    // softflowd has one monitor. A configured rate says that all monitors have it.
+    if (!found.isSure()
+        && found.rate() > 1
+        && found.rate() != sink.promisedRate()
+        && !data.template().isSoftflowds()
+        && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
+      sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
+    }
+    return found.rate();
   }
 
-  /**
-   * A record that names no sampler may be of a monitor that has none. softflowd has one monitor.
-   */
-  private static boolean needsPromise(Statement ofSamplers, Template template, int promisedRate) {
-    return ofSamplers.rate > 1 && ofSamplers.rate != promisedRate && !template.isSoftflowds();
-  }
-
-  /** Whether the last record's rate holds only if no monitor is unsampled. */
-  boolean assumedAllMonitorsSample() {
-    return assumedAllMonitorsSample;
-  }
-
-  /** The statement about the record's sampler or interface. */
-  private @Nullable Statement named(DataRecord data) {
-    Element sampler = samplerElement(data.template());
-    Statement found = sampler == null ? null : bySampler.get(data.value(sampler));
-    return found == null && data.has(Element.INGRESS_INTERFACE)
-        ? byInterface.get(data.value(Element.INGRESS_INTERFACE))
-        : found;
-  }
-
-  /** The domain's rate, or that of all its samplers if nothing sets the record apart from them. */
-  private @Nullable Statement general(DataRecord data) {
-    if (ofDomain.rate != UNSTATED_RATE) {
-      return ofDomain;
+  /** Whether the router is one that sends no rates. A rate of 1 says that it has none to send. */
+  private boolean promiseStands(ExportSink sink) {
+    int promised = sink.promisedRate();
+    EarlierRates earlier = router.earlierRates;
+    if (router.statesRates || promised == UNSTATED_RATE) {
+      return false;
     }
-    return unanimous.rate == UNSTATED_RATE || setsApart(data) ? null : unanimous;
+    boolean isAnnounced = router.announcesRates && !leftRateEmpty;
+    if (sink.mayAssume(StatedFact.SENDS_NO_SAMPLING_RATE)) {
+      // A router without a sampler may still announce a table of samplers.
+      return (promised == 1 || !isAnnounced)
+          && (earlier == null || earlier.refutedRate() != promised);
+    }
+    return promised == 1 && earlier == null && !isAnnounced;
   }
 
-  /** A monitor that does not sample has no options, so the others' rate may not be its own. */
-  private boolean setsApart(DataRecord data) {
-    return samplersAreNamed
-        || samplerElement(data.template()) != null
-        || (interfacesAreNamed && data.value(Element.INGRESS_INTERFACE) != 0);
-  }
-
-  /** The rate of a record that its own domain says nothing about. */
-  private int ofRouter(DataRecord data, long nowMs, int promisedRate) {
-    int rate = UNSTATED_RATE;
-    for (SamplingRates other : router.rates()) {
-      if (hasTemplateOfRates || (other.carriesTraffic && !other.describesDevice)) {
-        // Line cards that each describe their samplers may use one number for different ones.
-        continue;
-      }
-      Statement found = other.named(data);
-      found = found == null ? other.general(data) : found;
-      if (found != null && mayTake(found, other)) {
-        assumedAllMonitorsSample |=
-            other.unanimous.equals(found) && needsPromise(found, data.template(), promisedRate);
-        int offered = fallBackOn(found, nowMs);
-        rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
-      }
+  private int provisionalRate(Map<Element, Long> names, ExportSink sink) {
+    if (sink.promisedRate() == UNSTATED_RATE) {
+      return UNSTATED_RATE;
     }
-    if (rate != UNSTATED_RATE) {
-      return rate;
-    }
-    router.usedUnstatedRate = true;
-    if (hasTemplateOfRates || router.earlierRates != null) {
-      promiseUsedSinceMs = Math.min(promiseUsedSinceMs, nowMs);
-    }
-    if (isRefuted(promisedRate)) {
+    if (router.contradicts(sink.promisedRate())
+        || (provisional.size() == MAX_KINDS && !provisional.containsKey(names))) {
       return UNUSABLE_RATE;
     }
-    for (SamplingRates other : router.rates()) {
-      // Their next options may contradict the promise, so an epoch waits for them.
-      Statement agreeing = other.unanimous.rate == UNSTATED_RATE ? other.ofDomain : other.unanimous;
-      if (agreeing.rate == promisedRate) {
-        fallBackOn(agreeing, nowMs);
-      }
-    }
+    router.usedUnstatedRate = true;
+    provisional.put(names, sink.latestArrivalMs());
     return UNSTATED_RATE;
   }
 
-  private boolean mayTake(Statement statement, SamplingRates owner) {
-    if (statement.equals(owner.ofDomain)) {
-      return !owner.describesOnePart || owner.describedDomain == domain;
+  private void use(Finding found, long nowMs) {
+    for (Statement each : found.grounds()) {
+      each.usedMs = Math.max(each.usedMs, nowMs);
+      used.add(each);
     }
-    return !(router.samplersAreNamed && statement.equals(owner.unanimous));
   }
 
-  /** Whether the router's latest options, in this run or else an earlier one, say otherwise. */
-  private boolean isRefuted(int promisedRate) {
-    if (promisedRate == UNSTATED_RATE) {
-      return false;
+  private Finding find(Map<Element, Long> names, ExportSink sink) {
+    if (findingsChanges != router.rateChanges || findings.size() == MAX_KINDS) {
+      findingsChanges = router.rateChanges;
+      findings.clear();
     }
-    for (SamplingRates other : router.rates()) {
-      if (other.contradicts(promisedRate)) {
-        return true;
+    return findings.computeIfAbsent(names, unused -> orSharedRate(weighStatements(names), sink));
+  }
+
+  /**
+   * Options may name a bundle's members, and records the bundle. Only the operator can link them.
+   */
+  private Finding orSharedRate(Finding found, ExportSink sink) {
+    int promised = sink.promisedRate();
+    boolean isShared =
+        found.grounds().isEmpty()
+            && !statements.isEmpty()
+            && !contradicts(promised)
+            && sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE);
+    return isShared
+        ? new Finding(
+            promised, statements.values().stream().filter(each -> !each.hasLapsed).toList(), false)
+        : found;
+  }
+
+  private Finding weighStatements(Map<Element, Long> names) {
+    List<Statement> sure = new ArrayList<>();
+    List<Statement> possible = new ArrayList<>();
+    for (SamplingRates owner : allStreams().toList()) {
+      boolean isLent = !equals(owner);
+      boolean mayLend = !owner.carriesTraffic && !announcesRates;
+      // Where some monitors name their samplers, one that names none has none.
+      boolean isSetApart = isLent ? router.samplersAreNamed : namesSamplers;
+      for (Statement each : owner.statements.values()) {
+        Cover cover = each.scope.covers(names, domain, owner.domain, isLent, mayLend);
+        boolean lacksSampler = each.scope.namesSampler() && !names.containsKey(RateScope.SAMPLER);
+        if (cover == Cover.SURELY) {
+          sure.add(each);
+        } else if (cover == Cover.PERHAPS && !each.hasLapsed && !(lacksSampler && isSetApart)) {
+          possible.add(each);
+        }
       }
     }
-    EarlierRates earlier = router.rates().isEmpty() ? router.earlierRates : null;
-    return contradicts(promisedRate) || (earlier != null && earlier.refutedRate() == promisedRate);
+    List<Statement> grounds = new ArrayList<>(sure);
+    grounds.removeIf(
+        each -> sure.stream().anyMatch(other -> other.scope.isNarrowerThan(each.scope)));
+    // One that perhaps covers the record matters only if it would not be overridden.
+    possible.removeIf(
+        each -> grounds.stream().anyMatch(other -> !each.scope.namesAllOf(other.scope)));
+    grounds.addAll(possible);
+    int rate = grounds.isEmpty() ? UNSTATED_RATE : grounds.getFirst().rate;
+    boolean agree = grounds.stream().allMatch(each -> each.rate == rate);
+    return new Finding(agree ? rate : UNUSABLE_RATE, grounds, !sure.isEmpty());
   }
 
-  /** Null if the router is not known to state rates. */
-  @Nullable EarlierRates forNextRun(int promisedRate) {
-    return router.rates().isEmpty()
-        ? router.earlierRates
-        : new EarlierRates(isRefuted(promisedRate) ? promisedRate : 0);
+  /** See {@link ExportStream#hasUnconfirmedRate}. */
+  boolean anyUnconfirmed(long fromMs, long closeMs, long untilMs, ExportSink sink) {
+    return anyProvisional(fromMs, sink)
+        || unconfirmed(fromMs, untilMs)
+            .anyMatch(each -> each.rate != sink.promisedRate() || each.statedMs < closeMs);
   }
 
-  private boolean contradicts(int promisedRate) {
-    return (unanimous.rate != UNSTATED_RATE && unanimous.rate != promisedRate)
-        || (ofDomain.rate != UNSTATED_RATE && ofDomain.rate != promisedRate);
-  }
-
-  private int fallBackOn(Statement statement, long nowMs) {
-    statement.usedMs = nowMs;
-    fallbacks.add(statement);
-    return statement.rate;
-  }
-
-  boolean anyUnconfirmed(long fromMs, long untilMs, int promisedRate) {
-    return unconfirmed(fromMs, untilMs).anyMatch(each -> each.rate != promisedRate);
-  }
-
-  /** Whether the router's first options, which may contradict the promise, may still be to come. */
-  boolean awaitsFirstStatement(long nowMs) {
-    return router.rates().isEmpty()
-        && promiseUsedSinceMs != Long.MAX_VALUE
-        && nowMs - promiseUsedSinceMs < FIRST_OPTIONS_MS;
+  /** Rests each provisional rate on the options that have come to cover it. */
+  private boolean anyProvisional(long fromMs, ExportSink sink) {
+    provisional.values().removeIf(usedMs -> usedMs < fromMs || promiseStands(sink));
+    for (Iterator<Map.Entry<Map<Element, Long>, Long>> all = provisional.entrySet().iterator();
+        all.hasNext(); ) {
+      Map.Entry<Map<Element, Long>, Long> each = all.next();
+      Finding found = find(each.getKey(), sink);
+      if (found.rate() != sink.promisedRate()) {
+        return true;
+      }
+      use(found, each.getValue());
+      all.remove();
+    }
+    return false;
   }
 
   /** A statement that has come only once may be repeated at any moment. */
@@ -420,129 +418,7 @@ final class SamplingRates {
 
   /** The statements that records have used since the first time, and are older than the second. */
   private Stream<Statement> unconfirmed(long fromMs, long untilMs) {
-    fallbacks.removeIf(each -> each.usedMs < fromMs);
-    return Stream.of(bySampler.values(), byInterface.values(), byTemplate.values(), fallbacks)
-        .flatMap(Collection::stream)
-        .filter(
-            each -> !fixed && each.usedMs >= fromMs && each.statedMs < untilMs && each.rate > 0);
-  }
-
-  private void put(
-      Map<Long, Statement> statements,
-      long scope,
-      int rate,
-      @Nullable Agreement agreement,
-      ExportSink sink) {
-    Statement statement = statements.get(scope);
-    if (statement == null) {
-      // Until now this scope's records fell back on a wider one.
-      for (Statement wider : fallbacks) {
-        if (wider.rate != rate) {
-          sink.rateChanged(wider.rate, wider.statedMs, rate);
-        }
-      }
-      if (router.usedUnstatedRate) {
-        sink.rateChanged(UNSTATED_RATE, 0, rate);
-      }
-      if (statements.size() >= MAX_SCOPES) {
-        if (agreement != null) {
-          agreement.overflow(rate);
-        }
-        return;
-      }
-      statement = new Statement();
-      statements.put(scope, statement);
-    } else if (statement.rate != rate) {
-      sink.rateChanged(statement.rate, statement.statedMs, rate);
-    }
-    long intervalMs = sink.earliestArrivalMs() - statement.statedMs;
-    if (statement.rate != UNSTATED_RATE && intervalMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {
-      statement.intervalMs = intervalMs;
-    }
-    if (agreement != null) {
-      agreement.replace(statement.rate, rate);
-      agreement.statedMs = sink.earliestArrivalMs();
-      agreement.intervalMs = statement.intervalMs;
-    }
-    statement.rate = rate;
-    statement.statedMs = sink.earliestArrivalMs();
-  }
-
-  private static @Nullable Element samplerElement(Template template) {
-    return template.has(Element.SELECTOR_ID)
-        ? Element.SELECTOR_ID
-        : template.has(Element.SAMPLER_ID) ? Element.SAMPLER_ID : null;
-  }
-
-  /** Tells selectors apart, and a selector of flows from one of packets with the same scope. */
-  private long selectorScope(DataRecord options) {
-    long scope = Hashing.chain(options.scope(), options.value(Element.SELECTOR_ID));
-    boolean ofFlows =
-        Stream.of(Element.FLOW_SELECTOR_ALGORITHM, Element.FLOW_SPACING, Element.FLOW_TIME_SPACING)
-            .anyMatch(options::has);
-    return Hashing.chain(scope, 2 * domain + (ofFlows ? 1 : 0));
-  }
-
-  /** Whether the record says that only some flows are exported (RFC 7014). */
-  private static boolean selectsFlows(DataRecord data) {
-    long skipped = data.value(Element.FLOW_SPACING) | data.value(Element.FLOW_TIME_SPACING);
-    boolean takesAll = data.has(Element.FLOW_SPACING) || counted(data, UNSTATED_RATE) == 1;
-    return skipped != 0 || (data.value(Element.FLOW_SELECTOR_ALGORITHM) != 0 && !takesAll);
-  }
-
-  /** Selection by flow, time, hash or filter keeps or drops a key's packets together. */
-  private static int stated(DataRecord data, int promisedRate) {
-    long algorithm = data.value(Element.SELECTOR_ALGORITHM);
-    int rate = counted(data, promisedRate);
-    boolean dependent =
-        (algorithm != 0 && !ONE_IN_N.contains(algorithm) && rate != 1)
-            || data.value(Element.TIME_SPACE) != 0
-            || selectsFlows(data);
-    return dependent ? UNUSABLE_RATE : rate;
-  }
-
-  private static int counted(DataRecord data, int promisedRate) {
-    long taken = data.value(Element.PACKET_INTERVAL);
-    // Cisco sends an interval without a space beside the size and population that it means.
-    if (taken != 0 && data.has(Element.PACKET_SPACE)) {
-      return oneIn(taken, taken + data.value(Element.PACKET_SPACE));
-    }
-    taken = data.value(Element.SAMPLE_SIZE);
-    if (taken != 0) {
-      return oneIn(taken, data.value(Element.SAMPLE_POPULATION));
-    }
-    long interval = data.value(Element.SAMPLING_INTERVAL);
-    if (interval == 0) {
-      interval = data.value(Element.SAMPLER_INTERVAL);
-    }
-    if (interval != 0) {
-      // RouterOS 6 writes its rate in the wrong byte order.
-      boolean swapped =
-          interval > COARSEST_USUAL_RATE
-              && interval == Integer.toUnsignedLong(Integer.reverseBytes(promisedRate));
-      return swapped ? promisedRate : oneIn(1, interval);
-    }
-    long bits = data.value(Element.SAMPLING_PROBABILITY);
-    if (bits == 0) {
-      return UNSTATED_RATE;
-    }
-    double rate =
-        1
-            / (bits >>> 32 == 0
-                ? (double) Float.intBitsToFloat((int) bits)
-                : Double.longBitsToDouble(bits));
-    return Math.abs(rate - Math.rint(rate)) < 1e-6 * rate
-        ? oneIn(1, Math.round(rate))
-        : UNUSABLE_RATE;
-  }
-
-  /** Runs of several packets are not independent samples, so the bound does not cover them. */
-  private static int oneIn(long taken, long population) {
-    if (taken == population) {
-      return 1;
-    }
-    return taken == 1 && population > 0 && population <= Integer.MAX_VALUE
-        ? (int) population
-        : UNUSABLE_RATE;
+    used.removeIf(each -> each.usedMs < fromMs);
+    return used.stream().filter(each -> !each.isFixed && each.statedMs < untilMs && each.rate > 0);
   }
 }

@@ -269,7 +269,7 @@ final class SflowStream implements ExportStream {
       }
       case CUT_SHORT, DAMAGED -> sink.loseSamples(Counter.FRAMES_DAMAGED, 1);
       case AMBIGUOUS -> sink.loseSamples(Counter.FRAMES_AMBIGUOUS, 1);
-      case OFFLOADED -> sink.lose(Counter.RECORDS_OVERSIZED);
+      case OFFLOADED -> sink.packetWithoutLength(one);
       case UNKNOWN_TYPE -> sink.loseSamples(Counter.FRAMES_UNKNOWN_TYPE, 1);
       case UNKNOWN_LINK -> sink.loseSamples(Counter.FRAMES_UNKNOWN_LINK, 1);
     }

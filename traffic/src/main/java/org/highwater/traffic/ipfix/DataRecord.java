@@ -52,6 +52,20 @@ public final class DataRecord {
     return has(element) && value(element) == template.mask(element);
   }
 
+  /** Whether any standard counter of a flow's packets or bytes is above 0, in either direction. */
+  public boolean hasTraffic() {
+    long forward = value(Element.PACKETS) | value(Element.BYTES);
+    return (forward | value(Element.OUT_PACKETS) | value(Element.OUT_BYTES)) != 0
+        || template.otherCounters().showTraffic(/* reverse= */ false, this)
+        || hasReverseTraffic();
+  }
+
+  /** The same of its replies alone. */
+  public boolean hasReverseTraffic() {
+    return (value(Element.REVERSE_PACKETS) | value(Element.REVERSE_BYTES)) != 0
+        || template.otherCounters().showTraffic(/* reverse= */ true, this);
+  }
+
   /** A hash of what an options record is about. */
   public long scope() {
     return template.scope(bytes, at);

@@ -30,12 +30,19 @@ public enum Element {
   SAMPLER_ID(48),
   SAMPLER_MODE(49),
   SAMPLER_INTERVAL(50),
+  VLAN(58),
   IP_VERSION(60),
   DIRECTION(61),
+  TOTAL_BYTES(85),
+  TOTAL_PACKETS(86),
   EXPORTER(130),
+  EXPORTER_V6(131, 16),
   END_REASON(136),
+  OBSERVATION_POINT(138),
   LINE_CARD(141),
+  LINE_PORT(142),
   METERING_PROCESS(143),
+  EXPORTING_PROCESS(144),
   TEMPLATE_ID(145),
   DOMAIN(149),
   START_SECONDS(150),
@@ -50,14 +57,17 @@ public enum Element {
   END_DELTA_MICROS(159),
   BOOT_MS(160),
   DURATION_MS(161),
+  DURATION_MICROS(162),
   IGNORED_PACKETS(164),
   IGNORED_BYTES(165),
   UNSENT_FLOWS(166),
   UNSENT_PACKETS(167),
   UNSENT_BYTES(168),
   NAT_EVENT(230),
+  INGRESS_VRF(234),
   INGRESS_PORT(252),
   ETHER_TYPE(256),
+  SELECTION_SEQUENCE(301),
   SELECTOR_ID(302),
   SELECTOR_ALGORITHM(304),
   PACKET_INTERVAL(305),
@@ -86,8 +96,22 @@ public enum Element {
   REVERSE_BYTES(Element.REVERSE + 1),
   REVERSE_PACKETS(Element.REVERSE + 2),
   REVERSE_TCP_FLAGS(Element.REVERSE + 6),
+  REVERSE_END_UPTIME(Element.REVERSE + 21),
+  REVERSE_START_UPTIME(Element.REVERSE + 22),
+  REVERSE_TOTAL_BYTES(Element.REVERSE + 85),
+  REVERSE_TOTAL_PACKETS(Element.REVERSE + 86),
+  REVERSE_START_SECONDS(Element.REVERSE + 150),
+  REVERSE_END_SECONDS(Element.REVERSE + 151),
   REVERSE_START_MS(Element.REVERSE + 152),
-  REVERSE_END_MS(Element.REVERSE + 153);
+  REVERSE_END_MS(Element.REVERSE + 153),
+  REVERSE_START_MICROS(Element.REVERSE + 154, 8),
+  REVERSE_END_MICROS(Element.REVERSE + 155, 8),
+  REVERSE_START_NANOS(Element.REVERSE + 156, 8),
+  REVERSE_END_NANOS(Element.REVERSE + 157, 8),
+  REVERSE_START_DELTA_MICROS(Element.REVERSE + 158),
+  REVERSE_END_DELTA_MICROS(Element.REVERSE + 159),
+  REVERSE_DURATION_MS(Element.REVERSE + 161),
+  REVERSE_DURATION_MICROS(Element.REVERSE + 162);
 
   /** Added to the number of an element for the other direction of a biflow (RFC 5103). */
   static final int REVERSE = 512;
@@ -96,7 +120,7 @@ public enum Element {
 
   static final int COUNT = values().length;
 
-  private static final Element[] BY_NUMBER = new Element[REVERSE_END_MS.number + 1];
+  private static final Element[] BY_NUMBER = new Element[REVERSE_DURATION_MICROS.number + 1];
 
   static {
     for (Element element : values()) {
@@ -157,9 +181,23 @@ public enum Element {
           TEMPLATE_ID,
           EXPORTER,
           LINE_CARD,
-          DOMAIN ->
+          DOMAIN,
+          VLAN,
+          TOTAL_BYTES,
+          TOTAL_PACKETS,
+          EXPORTER_V6,
+          OBSERVATION_POINT,
+          LINE_PORT,
+          EXPORTING_PROCESS,
+          INGRESS_VRF,
+          SELECTION_SEQUENCE,
+          REVERSE_BYTES,
+          REVERSE_PACKETS,
+          REVERSE_TCP_FLAGS,
+          REVERSE_TOTAL_BYTES,
+          REVERSE_TOTAL_PACKETS ->
           false;
-      default -> number < REVERSE;
+      default -> true;
     };
   }
 
@@ -169,6 +207,14 @@ public enum Element {
       case END_MS, SRC_V4, DST_V4, SRC_V6, DST_V6, SRC_PORT, DST_PORT, PROTO, TCP_FLAGS -> true;
       case PACKETS, BYTES, INGRESS_INTERFACE -> true;
       default -> isSection();
+    };
+  }
+
+  /** Whether it is one of the counts that a flow, its replies or its bound are made of. */
+  boolean isDelta() {
+    return switch (this) {
+      case BYTES, PACKETS, REVERSE_BYTES, REVERSE_PACKETS, OUT_BYTES, OUT_PACKETS -> true;
+      default -> false;
     };
   }
 

@@ -5,8 +5,10 @@ import static org.highwater.traffic.decode.Bytes.i64;
 import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
@@ -35,6 +37,8 @@ public final class Template {
   /** The dataLinkFrameType of IEEE 802.3 (RFC 7133). */
   private static final int ETHERNET = 1;
 
+  private static final OtherCounters.@Nullable Field[] NO_COUNTERS = {};
+
   public final int id;
 
   /** Null unless this is a template of the usual kind. */
@@ -49,6 +53,10 @@ public final class Template {
   private final Element @Nullable [] elements;
 
   private final int @Nullable [] lengths;
+  private final OtherCounters.@Nullable Field[] counters;
+
+  private final OtherCounters otherCounters = new OtherCounters();
+  private final List<Element> scopeElements = new ArrayList<>();
 
   /** By whether it is a frame's: the length of the packet section last located. */
   private final int[] sectionLengths = new int[2];
@@ -73,10 +81,18 @@ public final class Template {
 
   /**
    * @param elements of each field, null where it is not read
+   * @param counters of each field, null unless it counts a flow's traffic
    * @param scopes how many of the first fields are an options record's scope
    * @param scopeKind a hash of those fields' numbers
    */
-  Template(int id, boolean options, Element[] elements, int[] lengths, int scopes, long scopeKind) {
+  Template(
+      int id,
+      boolean options,
+      Element[] elements,
+      OtherCounters.@Nullable Field[] counters,
+      int[] lengths,
+      int scopes,
+      long scopeKind) {
     this.scopes = scopes;
     this.scopeKind = scopeKind;
     this.id = id;
@@ -88,13 +104,22 @@ public final class Template {
     for (int i = 0; i < lengths.length; i++) {
       boolean variable = lengths[i] == VARIABLE;
       Element element = elements[i];
+      boolean isRepeated = element != null && has(element);
       // A repeated element describes an inner header, and the outermost counts.
       if (element != null
-          && !has(element)
+          && !isRepeated
           && (variable ? element.mayVary() : element.fits(lengths[i]))) {
         place(element, offset, variable ? 1 : lengths[i]);
       } else {
         elements[i] = null;
+      }
+      OtherCounters.Field counter = counters[i];
+      if (counter != null && !isRepeated && !(elements[i] != null && elements[i].isDelta())) {
+        counter.place(offset, lengths[i]);
+        otherCounters.add(counter);
+      }
+      if (i < scopes && element != null && (elements[i] != null || element == Element.EXPORTER)) {
+        scopeElements.add(element);
       }
       varies |= variable;
       offset += variable ? 1 : lengths[i];
@@ -103,6 +128,7 @@ public final class Template {
     this.shortestRecord = offset;
     this.elements = varies ? elements : null;
     this.lengths = varies ? lengths : null;
+    this.counters = varies ? counters : NO_COUNTERS;
     hasV4 = has(Element.SRC_V4) && has(Element.DST_V4);
     hasV6 = has(Element.SRC_V6) && has(Element.DST_V6);
     describesTraffic =
@@ -179,9 +205,25 @@ public final class Template {
             && word(Element.DIRECTION) == word(Element.IP_VERSION) + 9;
   }
 
-  /** Whether its options are about the whole exporting device, and not one domain of it. */
-  public boolean isAboutDevice() {
-    return has(Element.EXPORTER);
+  /** Those of its scope's fields that are read. */
+  public List<Element> scopeElements() {
+    return Collections.unmodifiableList(scopeElements);
+  }
+
+  public boolean hasUnreadScope() {
+    return scopeElements.size() < scopes;
+  }
+
+  public OtherCounters otherCounters() {
+    return otherCounters;
+  }
+
+  public boolean hasAddresses() {
+    return hasV4 || hasV6;
+  }
+
+  public boolean isOfOneFamily() {
+    return hasV4 != hasV6;
   }
 
   /** Whether it names several selectors that a packet passes in turn (RFC 5476). */
@@ -355,7 +397,7 @@ public final class Template {
 
   /** Roughly the bytes of memory that it takes. */
   int weight() {
-    return 800 + (lengths == null ? 0 : 8 * lengths.length);
+    return 1_600 + 32 * otherCounters.size() + (lengths == null ? 0 : 12 * lengths.length);
   }
 
   public boolean hasV6() {
@@ -430,6 +472,10 @@ public final class Template {
               at, "element " + elements[i].number + " has the length " + length);
         }
         place(elements[i], at - start, length);
+      }
+      OtherCounters.Field counter = counters[i];
+      if (counter != null) {
+        counter.place(at - start, length);
       }
       at += length;
       scopeBytes = i < scopes ? at - start : scopeBytes;

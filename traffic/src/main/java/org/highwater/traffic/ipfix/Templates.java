@@ -139,6 +139,7 @@ public final class Templates {
       throw new MalformedInputException(start, "template " + id + " is longer than its set");
     }
     Element[] elements = new Element[fields];
+    OtherCounters.@Nullable Field[] counters = new OtherCounters.Field[fields];
     int[] lengths = new int[fields];
     int at = start;
     int kept = 0;
@@ -154,8 +155,12 @@ public final class Templates {
       if (u16(bytes, at + 2) > 0) {
         if (size == 8 && i32(bytes, at + 4) == REVERSE_ENTERPRISE) {
           elements[kept] = Element.reversed(number - ENTERPRISE);
+          counters[kept] = ofTrace ? null : OtherCounters.fieldOf(number - ENTERPRISE, true);
+        } else if (i < scopes && !enterprises) {
+          elements[kept] = scope(number);
         } else {
-          elements[kept] = i < scopes && !enterprises ? scope(number) : Element.numbered(number);
+          elements[kept] = Element.numbered(number);
+          counters[kept] = ofTrace ? null : OtherCounters.fieldOf(number, false);
         }
         lengths[kept] = u16(bytes, at + 2);
         if (ofTrace
@@ -174,7 +179,10 @@ public final class Templates {
     }
     elements = Arrays.copyOf(elements, kept);
     lengths = Arrays.copyOf(lengths, kept);
-    add(new Template(id, options, elements, lengths, keptScopes, scopeKind), start);
+    add(
+        new Template(
+            id, options, elements, Arrays.copyOf(counters, kept), lengths, keptScopes, scopeKind),
+        start);
     return at;
   }
 
@@ -184,7 +192,8 @@ public final class Templates {
       case INTERFACE_SCOPE -> Element.INGRESS_INTERFACE;
       case LINE_CARD_SCOPE -> Element.LINE_CARD;
       case TEMPLATE_SCOPE -> Element.TEMPLATE_ID;
-      default -> null;
+      // Some exporters name a scope by its element, as IPFIX does.
+      default -> netflowScope > TEMPLATE_SCOPE ? Element.numbered(netflowScope) : null;
     };
   }
 

@@ -31,8 +31,8 @@ public final class CaptureLosses {
   public static final int CARD_LAG_MS = 2_000;
 
   /**
-   * A capture's accounts run at most so far ahead of what is surely counted. It is also the longest
-   * wait for a stalled queue of the kernel. Chosen by judgement, and part of the pipe's format.
+   * A capture's accounts run at most so far ahead of what its drivers have counted. Chosen by
+   * judgement, and part of the pipe's format.
    */
   public static final int UNCOUNTED_MS = 500;
 

@@ -17,14 +17,13 @@ public record FlowBytes(long least, long doubtful) {
 
   /**
    * @param longestBytes of one packet
-   * @param mayWrap whether the count of bytes has only 32 bits
+   * @param wrappedBytes the most that the count of bytes has lost by wrapping
    * @param extraBytes the most that a probe which counts padding has counted besides, in each
    *     packet
    */
   public static FlowBytes of(
-      RecordBatch one, int longestBytes, boolean mayWrap, boolean countsPadding, int extraBytes) {
+      RecordBatch one, int longestBytes, long wrappedBytes, boolean countsPadding, int extraBytes) {
     long roomBytes = Math.max(0, one.packets[0] * longestBytes - one.bytes[0]);
-    long wrappedBytes = mayWrap ? roomBytes / WRAP_BYTES * WRAP_BYTES : 0;
     long paddingBytes = 0;
     if (countsPadding && !one.isFromLoopback(0)) {
       int shortestBytes = shortestBytes(one.header[0]);
@@ -39,6 +38,11 @@ public record FlowBytes(long least, long doubtful) {
                   payloadBytes));
     }
     return new FlowBytes(one.bytes[0] - paddingBytes, paddingBytes + wrappedBytes);
+  }
+
+  /** The most that a count of 32 bits can have lost, if no packet is longer than this. */
+  public static long mostWrapped(RecordBatch one, int longestBytes) {
+    return Math.max(0, one.packets[0] * longestBytes - one.bytes[0]) / WRAP_BYTES * WRAP_BYTES;
   }
 
   /** Of the headers that such a packet must have. A later fragment has no ports. */

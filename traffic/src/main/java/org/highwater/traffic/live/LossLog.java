@@ -72,8 +72,8 @@ public final class LossLog {
           "records cannot be read; they need addresses, protocol, and packet and byte delta"
               + " counts, or a packet's first bytes";
       case RECORDS_UNKNOWN_RATE ->
-          "no sampling rate of the form 1 in n is known; export it, or set sampling_rate"
-              + " (1 if unsampled), which must agree with any rate that is exported."
+          "no sampling rate of the form 1 in n is known; export it for every monitor. For a"
+              + " router that exports none, set sampling_rate (1 if unsampled)."
               + " Selection by flow, time or hash cannot be used";
       case FRAMES_UNKNOWN_TYPE ->
           "samples of no known type may hold IP, so they count as lost; have the agent send plain Ethernet or IP headers, and pmacct name one card";
@@ -99,11 +99,13 @@ public final class LossLog {
           "the probe's card has stacked tags, labels, trailers or fragments that it miscounts. Use 'from: capture://CARD' in its place";
       case FRAMES_UNWATCHED ->
           "softflowd and pmacct drop and miscount packets without saying so, and count only while the switch watches their card. Use 'from: capture://CARD' or 'highwater capture' in their place, or run the switch on their host, with CAP_NET_RAW";
+      case RECORDS_UNCOUNTED ->
+          "a record's other counters show traffic that its deltas lack, which is in the bound if elements 85 and 86 give it, and otherwise costs the open epochs. Export all traffic in elements 1 and 2, or their reverses";
       case RECORDS_WITHOUT_DIRECTION ->
           "records do not say whether they were metered on ingress or egress, so traffic may count twice. Export flowDirection, or if the router meters only ingress, "
               + add(StatedFact.SAMPLES_PACKETS_ONCE);
       case RECORDS_WITHOUT_SAMPLER ->
-          "records name no sampler, so their monitor may be unsampled. Export the sampler's id, or if every monitor has one, "
+          "records do not show that the options' rate is theirs, so their monitor may be unsampled. Export the sampler's id, or if the options state every monitor's rate, "
               + add(StatedFact.ALL_MONITORS_SAMPLE);
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it by NTP";
       case FRAMES_WITHOUT_TIME ->
@@ -139,8 +141,11 @@ public final class LossLog {
               + " host's by NTP";
       case EXPORTER_RATE_CHANGES -> "the sampling rate changed, at a moment that is not known";
       case EXPORTER_RATE_UNCONFIRMED ->
-          "the sampling rate was not stated again after an epoch's end; have the exporter repeat"
-              + " its options every 60 s or sooner, or promise the rate as sampling_rate";
+          "the sampling rate was not stated after an epoch's end; have the exporter repeat"
+              + " its options every 10 s. Once a minute will do if sampling_rate agrees, with"
+              + " all_monitors_sample if they name other ports or samplers than the records do. If it never"
+              + " sends a rate, set sampling_rate and "
+              + add(StatedFact.SENDS_NO_SAMPLING_RATE);
       case RECORDS_UNKNOWN_DIRECTION ->
           "traffic may have been seen leaving, and would count twice; sample or export one-way flows on"
               + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. An sFlow agent should poll every port's counters. If it samples only ingress, or forwards nothing, add 'samples_packets_once: true' to its source";

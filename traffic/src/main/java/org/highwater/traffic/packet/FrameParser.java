@@ -98,6 +98,14 @@ public final class FrameParser {
     };
   }
 
+  /**
+   * Whether the batch's last packet claims more bytes than the frame that was sampled had, which is
+   * 0 if it is not stated. Any sender can forge that.
+   */
+  public static boolean isLongerThanFrame(RecordBatch batch, long frameBytes) {
+    return frameBytes > 0 && batch.bytes[batch.size - 1] > frameBytes;
+  }
+
   private static Outcome typed(
       LinkType link,
       byte[] bytes,

@@ -16,6 +16,9 @@ public final class PacketRecords {
   private final RecordBatch one;
   private final long timeMs;
 
+  /** Of the last sample's frame, or 0 if it does not say. */
+  private long wireBytes;
+
   /**
    * @param timeMs is given to every record, since samples have no time
    */
@@ -43,6 +46,7 @@ public final class PacketRecords {
    */
   public Outcome read(Xdr xdr) {
     one.size = 0;
+    wireBytes = 0;
     Outcome outcome = Outcome.UNKNOWN_LINK;
     for (long records = xdr.u32(); records > 0 && outcome != Outcome.RECORD; records--) {
       long format = xdr.u32();
@@ -54,6 +58,10 @@ public final class PacketRecords {
         outcome = readFields(xdr, format == SAMPLED_IPV6);
       }
       xdr.leave(outer);
+    }
+    if (outcome.hasRecord() && FrameParser.isLongerThanFrame(one, wireBytes)) {
+      one.size = 0;
+      return Outcome.DAMAGED;
     }
     return outcome;
   }
@@ -67,8 +75,8 @@ public final class PacketRecords {
           case 13 -> LinkType.MPLS;
           default -> LinkType.UNKNOWN;
         };
-    long frameBytes = xdr.u32();
-    frameBytes -= xdr.u32(); // stripped by the agent
+    wireBytes = xdr.u32();
+    long frameBytes = wireBytes - xdr.u32(); // stripped by the agent
     long length = xdr.u32();
     int at = xdr.skip(length);
     int end = at + (int) length;

@@ -17,8 +17,9 @@ import org.highwater.traffic.decode.EdgeInterfaces;
  *
  * <p>An input or output may be a subinterface or a bundle, whose samples are taken by the Ethernet
  * port beneath it. One Ethernet port is never beneath another. So a port that samples a packet
- * which leaves by another Ethernet port is beneath that packet's input. The agent's counters say
- * which ports are Ethernet ports, and {@link PortBalances} checks the outcome against them.
+ * which leaves by another sampling Ethernet port is beneath that packet's input. The agent's
+ * counters say which ports are Ethernet ports, and {@link PortBalances} checks the outcome against
+ * them.
  *
  * <p>An agent's sub-agents share one of these, since they share one numbering of ports.
  */
@@ -76,6 +77,9 @@ public final class SampleDirections {
 
     /** Until then, it is known to take its own samples, so no port takes them for it. */
     long samplesItselfUntilMs = Long.MIN_VALUE;
+
+    /** Until then, it is known to have a sampler. */
+    long samplesUntilMs = Long.MIN_VALUE;
 
     long ingressRate;
 
@@ -164,13 +168,17 @@ public final class SampleDirections {
     if (isIndex(sampler) && sampler == sample.input) {
       input.samplesItselfUntilMs = nowMs + REMEMBERED_MS;
     }
+    if (isIndex(sampler)) {
+      port(sampler).samplesUntilMs = nowMs + REMEMBERED_MS;
+    }
     boolean takenForAnother = sampler != sample.input && nowMs >= input.samplesItselfUntilMs;
     if (takenForAnother
         && !input.isEthernet
         && sample.inputPort() != 0
         && !sample.wasTakenAtItsOutput()
         && isEthernet(sampler)
-        && isEthernet(sample.output)) {
+        && isEthernet(sample.output)
+        && (takesSamples(sample.output) || takesWord(onlyIngress))) {
       link(sampler, sample.input);
     }
     boolean atInput = (sampler == sample.input || takenForAnother) && isAt(sampler, sample.input);
@@ -188,17 +196,26 @@ public final class SampleDirections {
     }
     // The device's own packets have no input, and so do those whose input it has forgotten.
     boolean leaving = atOutput && !atInput && sample.input != NO_INTERFACE;
-    if (!(leaving && sample.wasTakenAtItsOutput())
-        && nowMs >= refutedUntilMs
-        && onlyIngress.getAsBoolean()) {
-      reliedOnWord = true;
+    if (!(leaving && sample.wasTakenAtItsOutput()) && takesWord(onlyIngress)) {
       return Side.INPUT;
     }
     return leaving ? Side.OUTPUT : Side.UNKNOWN;
   }
 
+  /** Whether the operator's word that only ingress is sampled stands. If so, it is relied on. */
+  private boolean takesWord(BooleanSupplier onlyIngress) {
+    boolean stands = nowMs >= refutedUntilMs && onlyIngress.getAsBoolean();
+    reliedOnWord |= stands;
+    return stands;
+  }
+
   private boolean isEthernet(long index) {
     return isIndex(index) && port(index).isEthernet;
+  }
+
+  /** An agent may call a bundle an Ethernet port, but then its members take the samples. */
+  private boolean takesSamples(long index) {
+    return nowMs < port(index).samplesUntilMs;
   }
 
   private void link(long lower, long upper) {

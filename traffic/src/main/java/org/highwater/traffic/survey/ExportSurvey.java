@@ -10,13 +10,18 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.ListenAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Watches the exports that reach one address, and describes each router that sends them. */
 public final class ExportSurvey {
-  /** Exports are not authenticated, so strangers must not be able to fill the memory. */
-  private static final int MAX_ROUTERS = 256;
+  /**
+   * Exports are not authenticated, so strangers must not be able to fill the memory. This is twice
+   * what one collector serves.
+   */
+  public static final int MAX_ROUTERS = 2_000;
 
   private static final int SOCKET_BUFFER_BYTES = 32 << 20;
   private static final int POLL_MS = 100;
@@ -24,6 +29,7 @@ public final class ExportSurvey {
   private final String from;
   private final ListenAddress address;
   private final Map<InetAddress, RouterSurvey> routers = new LinkedHashMap<>();
+  private @Nullable InetAddress leftOut;
 
   /**
    * @param from as in a switch's configuration, such as {@code ipfix://0.0.0.0:4739}
@@ -62,7 +68,14 @@ public final class ExportSurvey {
           .computeIfAbsent(
               sender.getAddress(), unused -> new RouterSurvey(address.protocol(), arrivalMs))
           .accept(sender, datagram, length, arrivalMs);
+    } else {
+      leftOut = sender.getAddress();
     }
+  }
+
+  /** A router that was heard after {@link #MAX_ROUTERS} others, and so has no advice. */
+  public Optional<InetAddress> leftOut() {
+    return Optional.ofNullable(leftOut);
   }
 
   /** One for each router that has been heard. */

@@ -66,6 +66,12 @@ final class RouterSurvey {
 
   boolean isProbe;
 
+  /** Whether a rate has gone unstated for so long that no setting can make up for it. */
+  boolean statesRatesTooSeldom;
+
+  /** Whether a record of IPFIX or NetFlow has had no rate. */
+  boolean lacksRates;
+
   /** Whether a record's packets have been of over the standard size. */
   boolean carriesJumbos;
 
@@ -92,9 +98,13 @@ final class RouterSurvey {
       if (stream == null) {
         note(Counter.DATAGRAMS_TOO_MANY_EXPORTERS);
       } else {
+        long closeMs = nowMs - CollectorSettings.MAX_DELAY_MS;
+        statesRatesTooSeldom |=
+            stream.decoder.hasUnconfirmedRate(closeMs, closeMs, closeMs, stream);
         // The rate must be stated again after the end of the last flow that reaches into an epoch.
         long waitedMs = nowMs - Math.max(0, CollectorSettings.MAX_DELAY_MS - holdMs());
-        statesRatesSeldom |= stream.decoder.hasUnconfirmedRate(waitedMs, waitedMs, 0);
+        statesRatesSeldom |=
+            stream.decoder.hasUnconfirmedRate(waitedMs, waitedMs, waitedMs, stream);
         stream.carriesTraffic |= stream.decoder.read(datagram, length, stream);
       }
     } catch (MalformedInputException damage) {
@@ -203,6 +213,7 @@ final class RouterSurvey {
         interfaces.add(Integer.toUnsignedLong(one.inIf[0]));
       }
       if (samplingRate < 1) {
+        lacksRates |= samplingRate == UNSTATED_RATE && protocol == Protocol.FLOWS;
         note(Counter.RECORDS_UNKNOWN_RATE);
       } else if (rates.size() < MAX_VALUES) {
         rates.add(samplingRate);

@@ -117,17 +117,25 @@ public final class SourceAdvice {
               case OUT_COUNTS_ARE_FORWARDED ->
                   "elements 23 and 24 count what it forwarded, and not replies.";
               case ALL_MONITORS_SAMPLE ->
-                  "no port or family is monitored without a sampler. Its records name none.";
+                  "its options state the rate of every monitor. Its records do not show which is theirs.";
+              case SENDS_NO_SAMPLING_RATE ->
+                  "it never exports a sampling rate. If its options only come seldom, have it send them every 10 s, and delete this line and sampling_rate.";
               case CUTS_IDLE_FLOWS ->
                   "its active timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });
   }
 
   private void describeUnconfirmedRate(RouterSurvey router) {
+    if (router.lacksRates && router.rates.isEmpty()) {
+      ask(
+          "sampling_rate",
+          "It has stated no rate. Write n if it samples 1 packet in n, or 1 if all count.");
+      describeAssumption(StatedFact.SENDS_NO_SAMPLING_RATE);
+    }
     if (!router.statesRatesSeldom()) {
       return;
     }
-    if (router.rates.size() == 1) {
+    if (router.rates.size() == 1 && !router.statesRatesTooSeldom) {
       ask(
           "sampling_rate",
           "It states its rate too seldom to wait for. Write "

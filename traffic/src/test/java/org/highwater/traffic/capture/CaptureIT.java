@@ -206,6 +206,15 @@ class CaptureIT {
     assertThat(counted).isEmpty();
   }
 
+  /** The kernel's grace period passes in real time, which the held clock does not show. */
+  private static void awaitGracePeriod() throws InterruptedException {
+    for (Thread each : Thread.getAllStackTraces().keySet()) {
+      if (each.getName().equals("capture-fence")) {
+        each.join();
+      }
+    }
+  }
+
   /** The clock moves by one millisecond for each poll, so the load on this host does not matter. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1_000})
@@ -220,6 +229,9 @@ class CaptureIT {
     for (; !source.isSettled(epoch); heldMs++) {
       source.read(batch);
       records += batch.size;
+      if (heldMs >= Epochs.closeMs(epoch)) {
+        awaitGracePeriod();
+      }
     }
 
     assertThat(heldMs - Epochs.closeMs(epoch)).isBetween(40L, 100L);

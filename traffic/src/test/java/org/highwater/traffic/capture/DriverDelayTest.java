@@ -23,7 +23,7 @@ class DriverDelayTest {
         delay.sawFrame(Math.min(ms, untilMs));
       }
       long received = Math.clamp(readByDriverMs.applyAsLong(ms), fromMs, untilMs) - fromMs;
-      if (delay.countedUntilMs(received, ms, ms) >= CLOSE_MS) {
+      if (delay.countedUntilMs(received, /* countsDropsOnRequest= */ true, ms, ms) >= CLOSE_MS) {
         return ms;
       }
     }
@@ -47,5 +47,17 @@ class DriverDelayTest {
   @Test
   void aCardThatNeverCountsItsFramesIsNotWaitedFor() {
     assertThat(settledMs(0, 99_000, ms -> 0)).isLessThan(CLOSE_MS + 200);
+  }
+
+  @Test
+  void aDriverThatMayCountItsDropsByATimerIsAwaitedThoughItCountsFramesAtOnce() {
+    DriverDelay delay = new DriverDelay();
+    long countedMs = 0;
+    for (long ms = 30; ms < CLOSE_MS + 2_000; ms += 100) {
+      delay.sawFrame(ms);
+      countedMs = delay.countedUntilMs(ms, /* countsDropsOnRequest= */ false, ms, ms);
+    }
+
+    assertThat(countedMs).isBetween(CLOSE_MS - 100L, CLOSE_MS - 1L);
   }
 }

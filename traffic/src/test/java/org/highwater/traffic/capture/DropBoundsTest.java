@@ -28,7 +28,8 @@ class DropBoundsTest {
             missed,
             discarded,
             backlog,
-            CardState.NO_UNCOUNTED_XDP),
+            CardState.NO_UNCOUNTED_XDP,
+            true),
         1,
         1_522,
         ring,
@@ -120,7 +121,8 @@ class DropBoundsTest {
   /** A card with an XDP program, which counts as received only what that program passes. */
   private static Counts afterXdp(int entered, int dropped) {
     return new Counts(
-        new CardState(2, true, 0, 1_500, Set.of(), false, false, 0, 0, 0, 0, entered - dropped),
+        new CardState(
+            2, true, 0, 1_500, Set.of(), false, false, 0, 0, 0, 0, entered - dropped, true),
         1,
         1_522,
         0,
@@ -141,7 +143,8 @@ class DropBoundsTest {
             0,
             0,
             0,
-            CardState.NO_UNCOUNTED_XDP),
+            CardState.NO_UNCOUNTED_XDP,
+            true),
         1,
         0,
         ringDrops,

@@ -1,0 +1,40 @@
+# Which records a sampling rate covers
+
+## The problem
+
+A model that tested the input and had not written it found four ways to scale a record by a rate that was not its own: [I-3301](bugs/I-3301-another-domains-rate.md), [I-3302](bugs/I-3302-a-rate-ignored-its-scope.md), [I-3303](bugs/I-3303-refuted-rate-after-a-restart.md) and [G-231](bugs/G-231-stale-rate-before-first-options.md).
+`SamplingRates` had four tables, and fell back from each on a wider one, then on other domains, and then on the setting. Each fallback had its own exceptions, and a scope that it did not know meant the whole domain.
+
+## The design
+
+There is one table of statements, keyed by `RateScope`. That has one list of rules, and says of a statement and a record that the one covers the other surely, perhaps or never. `SamplingRates` takes the narrowest sure statements. A statement that perhaps covers the record can contradict those, and gives a rate by itself only with `all_monitors_sample`.
+The outcome is cached for each kind of record, until some statement changes. An epoch waits until every statement that it rests on has been repeated.
+
+A record that nothing covers is scaled by `sampling_rate`, provisionally. Its kind is remembered, and its epoch is complete only once options cover that kind and agree. So a true setting still saves the records that come before the first options.
+
+## The first start
+
+| option | what it does | |
+| --- | --- | --- |
+| believe the setting until options come | 6 of 6 answers ten times too high, with options after 75 s | the old design |
+| wait a minute | misses that case, and delays every router without options | tried in 0.2.0 |
+| wait 10 or 30 minutes, and then believe it | fails for any router whose options are rarer, and needs a timer and a memo | only reasoned |
+| believe it only with `sends_no_sampling_rate` | no epoch is complete before the options, whether they come after 75 or 200 s | chosen |
+
+The old proof that no wait can help was right, and missed that the two routers differ in a fact which their operator knows. A rate of 1 needs no second line, since it already says that there is no sampler to describe. The cost is an upgrade step for sampled routers that export no rate.
+
+## What did not survive the healthy routers
+
+- **"Only a statement after the last flow's end confirms an epoch."** With a timeout of 60 s and options once a minute, that statement can come 120 s after the close ([K-45](bugs/K-45-healthy-exporters-missing.md)). Two of the 13 usual set-ups are like that. So the router must state the rate after the close, and a setting that agrees covers the rest of the flow.
+  If the rate changes in that rest, the epoch is wrong, and the router's bytes until the seal are a healthy one's. `BelievedRate` names those epochs afterwards.
+- **"Any stated rate ends the setting."** A first version let a rate of 1 in one template's records do that, and `PipedExportsTest` showed that the other templates were then `missing` for good: no options were ever going to come. A rate in a record now ends the setting only by contradicting it.
+- **"The setting never covers a record that the options exclude."** Options may name a bundle's members, and records the bundle. Such a router now needs both `sampling_rate` and `all_monitors_sample`, and all its options must go on agreeing.
+- **"NetFlow v9 has five scopes."** Our own scripted routers use an element's number there, so a higher number is read as IPFIX reads it.
+
+## The cost
+
+A router that states rates less than once a minute is `missing` between them, whatever the settings. Cisco's default is ten minutes.
+
+## The test
+
+`RandomExportersTest` plays 180 seeded routers of one to three domains, with eight kinds of scope, biflows, totals, both directions and eight faults, and knows their true traffic. No complete epoch may be wrong, and a healthy router must be exact in all.

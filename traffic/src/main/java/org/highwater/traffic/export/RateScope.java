@@ -1,0 +1,187 @@
+package org.highwater.traffic.export;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.highwater.traffic.ipfix.DataRecord;
+import org.highwater.traffic.ipfix.Element;
+import org.highwater.traffic.ipfix.Template;
+
+/**
+ * What an options record's sampling rate is about (RFC 7011, section 3.4.2.1), and so which records
+ * it covers. The first row that applies decides.
+ *
+ * <table>
+ *   <caption>The rules</caption>
+ *   <tr><th>the statement<th>it covers the record
+ *   <tr><td>names another domain than the record's<td>never
+ *   <tr><td>names a sampler, port, template, process or the like, and the record another<td>never
+ *   <tr><td>is of another stream, which carries traffic of its own<td>never
+ *   <tr><td>is of another domain, and about that domain, a card or a template of it<td>never
+ *   <tr><td>has a scope that is not understood<td>perhaps
+ *   <tr><td>names the record's sampler<td>surely
+ *   <tr><td>names something on which the record is silent<td>perhaps
+ *   <tr><td>is of another domain, and about neither a port nor the whole device<td>perhaps
+ *   <tr><td>is any other<td>surely
+ * </table>
+ *
+ * @param names the values of {@link #NAMING} elements
+ * @param domain the one that it is expressly about, or 0
+ * @param unreadHash tells apart scopes that are not understood, and is 0 for any other
+ */
+record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long unreadHash) {
+  /** Stands for a sampler, whichever of the two elements names it. */
+  static final Element SAMPLER = Element.SELECTOR_ID;
+
+  /** The elements by which a statement can pick some of a domain's records. */
+  static final List<Element> NAMING =
+      List.of(
+          SAMPLER,
+          Element.SAMPLER_ID,
+          Element.SELECTION_SEQUENCE,
+          Element.TEMPLATE_ID,
+          Element.METERING_PROCESS,
+          Element.OBSERVATION_POINT,
+          Element.LINE_CARD,
+          Element.LINE_PORT,
+          Element.INGRESS_INTERFACE,
+          Element.INGRESS_PORT,
+          Element.EGRESS_INTERFACE,
+          Element.INGRESS_VRF,
+          Element.VLAN,
+          Element.IP_VERSION,
+          Element.PROTO,
+          Element.DIRECTION);
+
+  /** Scopes that take in all the records of a stream. */
+  private static final Set<Element> WHOLE =
+      Set.of(Element.DOMAIN, Element.EXPORTING_PROCESS, Element.EXPORTER, Element.EXPORTER_V6);
+
+  /** Of all the records of the stream that states it. */
+  static final RateScope STREAM = new RateScope(Map.of(), 0, false, 0);
+
+  /** Of all the statements for which there is no room. */
+  static final RateScope OVERFLOW = new RateScope(Map.of(), 0, false, 1);
+
+  enum Cover {
+    NEVER,
+    /** Only if the router has no monitor but those whose rates it has stated. */
+    PERHAPS,
+    SURELY
+  }
+
+  static RateScope of(DataRecord options) {
+    Template template = options.template();
+    List<Element> scope = template.scopeElements();
+    boolean isUnderstood =
+        !template.hasUnreadScope()
+            && scope.stream().allMatch(each -> WHOLE.contains(each) || NAMING.contains(each));
+    return new RateScope(
+        namesIn(options, NAMING),
+        options.value(Element.DOMAIN),
+        scope.contains(Element.EXPORTER) || scope.contains(Element.EXPORTER_V6),
+        isUnderstood ? 0 : options.scope() | 2);
+  }
+
+  /** What a record of traffic says of these elements. Its template's number is one of its names. */
+  static Map<Element, Long> namesOfTraffic(DataRecord data, List<Element> elements) {
+    Map<Element, Long> names = namesIn(data, elements);
+    names.put(Element.TEMPLATE_ID, (long) data.template().id);
+    if (data.template().isOfOneFamily()) {
+      names.putIfAbsent(Element.IP_VERSION, data.template().hasV6() ? 6L : 4L);
+    }
+    return names;
+  }
+
+  private static Map<Element, Long> namesIn(DataRecord data, List<Element> elements) {
+    Map<Element, Long> names = new EnumMap<>(Element.class);
+    for (Element each : elements) {
+      if (data.has(each)) {
+        names.putIfAbsent(each == Element.SAMPLER_ID ? SAMPLER : each, data.value(each));
+      }
+    }
+    return names;
+  }
+
+  static boolean namesSampler(Template template) {
+    return template.has(SAMPLER) || template.has(Element.SAMPLER_ID);
+  }
+
+  boolean namesSampler() {
+    return names.containsKey(SAMPLER);
+  }
+
+  /**
+   * @param statedIn the domain in the header of the statement's message
+   * @param isLent whether the statement is of another stream than the record
+   * @param mayLend whether that stream has no traffic, and the record's announces no rates
+   */
+  Cover covers(
+      Map<Element, Long> record,
+      long recordDomain,
+      long statedIn,
+      boolean isLent,
+      boolean mayLend) {
+    boolean isForAnother = domain != 0 && domain != statedIn;
+    if (isForAnother ? domain != recordDomain : isLent && !mayLend) {
+      return Cover.NEVER;
+    }
+    if (excludes(record)) {
+      return Cover.NEVER;
+    }
+    boolean isMatched = record.entrySet().containsAll(names.entrySet());
+    boolean reaches = isForAnother || statedIn == recordDomain || isDeviceWide(statedIn, isMatched);
+    if (!reaches && isOfOnePart()) {
+      return Cover.NEVER;
+    }
+    if (unreadHash != 0) {
+      return Cover.PERHAPS;
+    }
+    boolean isItsSampler = namesSampler() && record.containsKey(SAMPLER);
+    return isItsSampler || (isMatched && reaches) ? Cover.SURELY : Cover.PERHAPS;
+  }
+
+  /** Whether its numbers mean the same in every domain. A template's number never does. */
+  private boolean isDeviceWide(long statedIn, boolean isMatched) {
+    if (names.containsKey(Element.TEMPLATE_ID)) {
+      return false;
+    }
+    boolean namesHardware =
+        names.containsKey(Element.INGRESS_INTERFACE) || names.containsKey(Element.LINE_CARD);
+    return namesHardware
+        ? isMatched || namesSampler()
+        : domain == 0 && (isOfDevice || statedIn == 0);
+  }
+
+  /** IOS XE's domain of options gives its own number as the scope of the device's samplers. */
+  private boolean isOfOnePart() {
+    return names.containsKey(Element.TEMPLATE_ID)
+        || (!namesSampler() && (domain != 0 || names.containsKey(Element.LINE_CARD)));
+  }
+
+  /** Whether something is named otherwise there. The interface 0 is an unknown one. */
+  boolean excludes(Map<Element, Long> others) {
+    for (Map.Entry<Element, Long> each : names.entrySet()) {
+      long own = each.getValue();
+      long other = others.getOrDefault(each.getKey(), own);
+      if (other != own
+          && (each.getKey() != Element.INGRESS_INTERFACE || (own != 0 && other != 0))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it names every element that the other does. */
+  boolean namesAllOf(RateScope other) {
+    return names.keySet().containsAll(other.names.keySet());
+  }
+
+  /** Of two that both cover a record, whether this one overrides the other. */
+  boolean isNarrowerThan(RateScope other) {
+    return namesSampler() != other.namesSampler()
+        ? namesSampler()
+        : namesAllOf(other) && !other.namesAllOf(this);
+  }
+}
