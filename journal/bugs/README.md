@@ -2,6 +2,14 @@
 
 Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../docs/known-issues.md#open-bugs) list those that are still open.
 
+## Saved data, lists and series
+
+- [PF-3001](PF-3001-a-plan-made-in-two-ways.md). A window by labels' limits lacked a label that was far above its limit
+- [PF-3002](PF-3002-a-late-request-cancelled-the-new-overview.md). A repeated `DELETE /v1/overview` cancelled queries that were made later
+- [PF-3003](PF-3003-a-retry-got-another-reply.md). A retry of a saved change got another reply
+- [Y-3201](Y-3201-a-distinct-counts-peak-was-its-lowest.md). A distinct count's peak was its lowest value while its window filled
+- [K-3019](K-3019-an-odd-message-ended-a-coordinator.md). One odd message from a peer ended a coordinator
+
 ## The log and its recovery
 
 - [L-1](L-1-forced-start-reuses-ids.md). After a forced start, a standing query was `ok` with no keys, and ids were given out twice

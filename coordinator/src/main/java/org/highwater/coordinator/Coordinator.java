@@ -63,6 +63,7 @@ import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
 import org.highwater.wire.link.KernelSettings;
 import org.highwater.wire.process.PeriodicTask;
+import org.highwater.wire.process.RepeatedFailures;
 import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -323,7 +324,7 @@ public final class Coordinator implements AutoCloseable {
         membersGivenToLog = members;
       }
     } catch (RuntimeException e) {
-      LOG.error("Periodic maintenance failed, and will be tried again", e);
+      RepeatedFailures.OF_THIS_PROCESS.note("Periodic maintenance", e);
     }
   }
 

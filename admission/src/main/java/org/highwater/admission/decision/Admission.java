@@ -43,6 +43,7 @@ import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.process.PeriodicTask;
+import org.highwater.wire.process.RepeatedFailures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -383,7 +384,7 @@ public final class Admission implements AutoCloseable {
               each.known().isDone()
                   || ((!expectsNews || isCovered(each.epoch())) && each.known().complete(true)));
     } catch (RuntimeException e) {
-      LOG.error("Could not refresh the traffic snapshot", e);
+      RepeatedFailures.OF_THIS_PROCESS.note("Refreshing admission's model of the traffic", e);
     }
   }
 
@@ -409,7 +410,7 @@ public final class Admission implements AutoCloseable {
       policy.noteSampling(held.stream().filter(one -> one.isFreshIn(epoch)).toList());
       readRatesAtMs = restedAtMs(startMs, held);
     } catch (RuntimeException e) {
-      LOG.error("Could not read the switches' sampling rates", e);
+      RepeatedFailures.OF_THIS_PROCESS.note("Reading the switches' sampling rates", e);
     }
   }
 

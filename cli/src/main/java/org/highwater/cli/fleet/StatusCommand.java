@@ -155,6 +155,7 @@ public final class StatusCommand extends RemoteCommand {
           "answers wait for most switches to confirm the time: start them, or check the clocks and retire those that are away");
     }
     status.path("coordinators").forEach(one -> addCoordinatorConcerns(one, concerns));
+    status.path("troubles").forEach(trouble -> concerns.add(trouble.asText()));
     long away =
         status.at("/switches/enrolled").asLong() - status.at("/switches/connected").asLong();
     if (away > 0) {

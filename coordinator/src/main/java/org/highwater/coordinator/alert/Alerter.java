@@ -38,16 +38,14 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.process.PeriodicTask;
+import org.highwater.wire.process.RepeatedFailures;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Delivers alerts while this coordinator leads. It has a thread of its own and polls the replicated
  * state, so that publishing an answer neither calls it nor waits for it.
  */
 public final class Alerter implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Alerter.class);
 
   /** This adds at most 4% of an epoch to an alert's delay. */
   private static final long POLL_MS = 200;
@@ -174,7 +172,7 @@ public final class Alerter implements AutoCloseable {
         deliver(clusterTimeMs.getAsLong() - Math.min(0, fleet.clockDisagreementMs()));
       }
     } catch (RuntimeException e) {
-      LOG.error("Alerting failed; starting again from what was saved", e);
+      RepeatedFailures.OF_THIS_PROCESS.note("Alerting", e);
       deliveries.clear();
     }
     meters.failingDestinations.set(

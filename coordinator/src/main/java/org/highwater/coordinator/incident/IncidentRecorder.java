@@ -2,7 +2,6 @@ package org.highwater.coordinator.incident;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -17,16 +16,14 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.wire.process.PeriodicTask;
+import org.highwater.wire.process.RepeatedFailures;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Records incidents while this coordinator leads. It has a thread of its own, so that no alert ever
  * waits for it.
  */
 public final class IncidentRecorder implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(IncidentRecorder.class);
 
   /** Follow-ups that are submitted within 2.5 s of a close begin with the next epoch. */
   private static final long POLL_MS = 400;
@@ -95,11 +92,8 @@ public final class IncidentRecorder implements AutoCloseable {
         session.step(
             KnownAlerts.in(state, progressOf), fleet.clusterTimeMs(), fleet.knowsClusterTime());
       }
-    } catch (CompletionException e) {
-      LOG.debug("Could not save incidents; starting again from what was saved", e);
-      session = null;
     } catch (RuntimeException e) {
-      LOG.error("Recording incidents failed; starting again from what was saved", e);
+      RepeatedFailures.OF_THIS_PROCESS.note("Recording incidents", e);
       session = null;
     }
   }

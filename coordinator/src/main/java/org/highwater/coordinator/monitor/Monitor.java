@@ -14,15 +14,13 @@ import org.highwater.core.catalog.Site;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.wire.process.PeriodicTask;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.highwater.wire.process.RepeatedFailures;
 
 /**
  * Keeps the metrics about the service as a whole: its answers, its fleet and its budgets. They are
  * worked out once an epoch, after the answers' deadline, so neither this nor a scrape delays those.
  */
 public final class Monitor implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
 
   /** A twentieth of an epoch, so the work starts soon after the deadline. */
   private static final long POLL_MS = 250;
@@ -97,7 +95,7 @@ public final class Monitor implements AutoCloseable {
       try {
         sample.run();
       } catch (RuntimeException e) {
-        LOG.error("Could not work out this epoch's metrics", e);
+        RepeatedFailures.OF_THIS_PROCESS.note("Working out an epoch's metrics", e);
       }
     }
   }

@@ -70,8 +70,7 @@ public enum Panel {
         .filter(query -> query.first().receipt().getIdempotencyKey().startsWith(prefix));
   }
 
-  /** No header holds a line break, so no client's key begins like this. */
   private String keyPrefix() {
-    return "\noverview " + label() + " ";
+    return StoredQuery.OVERVIEW_KEY + label() + " ";
   }
 }

@@ -9,10 +9,12 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.SavedPane;
 import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
@@ -263,6 +265,29 @@ class CurrentAnswersTest extends TwoNodes {
     }
     assertThat(recentKeys()).doesNotContain("203.0.113.0/24");
     assertThat(a.get("/v1/answers/metrics").raw().body()).doesNotContain("203.0.113.0/24");
+  }
+
+  @Test
+  void aDistinctCountsPeakIsItsHighestCountWhileItsWindowFills() throws IOException {
+    String text = "SELECT dst_ip/24 HAVING COUNT(DISTINCT src_ip) > 1M OVER 5m WITHIN 25%";
+    a.send(Node.ADMIN, "POST", "/v1/queries", "{\"text\": \"" + text + "\"}");
+    for (int epoch = 0; epoch < 3; epoch++) {
+      ObjectNode json = withFlood(answer(epoch, 0, "0-15"), "192.0.2.0/24", 1e6 + 1e5 * epoch);
+      json.put("query", "q-2").put("window_start_epoch", first).putObject("gaps");
+      fleet.nowMs = Epochs.closeMs(first + epoch) + 100;
+      Answer answer = AnswerJson.parse(json.put("published_at_ms", fleet.nowMs));
+      a.publish(
+          List.of(
+              answer.withPane(
+                  new SavedPane(new byte[1], Collections.nCopies(epoch, 0)),
+                  null,
+                  new Answer.Traffic(1, 1),
+                  DeviceSet.EMPTY)));
+    }
+
+    JsonNode peak = a.get("/v1/queries/q-2/recent-keys").json().at("/keys/0");
+    assertThat(peak.path("covered_epochs").asInt()).isEqualTo(3);
+    assertThat(peak.path("estimate").asDouble()).isEqualTo(2.4e6);
   }
 
   @Test

@@ -62,6 +62,7 @@ public final class ChangeStamps {
           alerts.find(command.getRemoveAlertRule()).map(r -> rules(r.getOwner(), r)).orElse(null);
       case DECIDE_ROUTE -> "routes of rule " + command.getDecideRoute().getRule();
       case NAME_DEVICES -> "names";
+      case TURN_OVERVIEW_ON, TURN_OVERVIEW_OFF -> "overview";
       case ENROL -> ENROLLED;
       case RETIRE -> RETIRED;
       case RESTORE -> EVERYTHING;

@@ -72,6 +72,8 @@ public final class ClusterState implements ReplicatedState {
           Command.KindCase.FOLLOW_UP,
           Command.KindCase.END_FOLLOW_UPS,
           Command.KindCase.LEADER_EDIT,
+          Command.KindCase.TURN_OVERVIEW_ON,
+          Command.KindCase.TURN_OVERVIEW_OFF,
           Command.KindCase.PUT_LIST,
           Command.KindCase.REMOVE_LIST);
 
@@ -392,6 +394,12 @@ public final class ClusterState implements ReplicatedState {
           command.getRestoreSteps().getStepsList().stream()
               .filter(parts.history::has)
               .forEach(unwrittenSteps::add);
+      case KEEP_REPLY -> {
+        return Outcome.newBuilder()
+            .setReply(parts.outcomes.keepReply(command.getKeepReply()))
+            .build()
+            .toByteArray();
+      }
       case RECORD_INCIDENTS -> {
         boolean taken = parts.incidents.record(command.getRecordIncidents());
         return Outcome.newBuilder()
@@ -471,7 +479,7 @@ public final class ClusterState implements ReplicatedState {
       boolean changesFleet =
           (command.hasEnrol() || command.hasRetire()) && command.getCaller().getRules() >= 7;
       return Optional.of("this cluster has yet to begin")
-          .filter(why -> !command.hasBegin() && !changesFleet);
+          .filter(why -> !command.hasBegin() && !changesFleet && !command.hasKeepReply());
     }
     if (parts.answers.unconfirmedStart().filter(UnconfirmedStart::getProvisional).isPresent()
         && FIX_AN_EPOCH.contains(command.getKindCase())) {

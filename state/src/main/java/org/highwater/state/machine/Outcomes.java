@@ -1,5 +1,8 @@
 package org.highwater.state.machine;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -12,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.KeepReply;
 import org.highwater.state.message.KeptOutcome;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
@@ -60,8 +64,9 @@ public final class Outcomes {
 
   private final Map<String, Outcome> recent = new LinkedHashMap<>();
   private final Map<String, KeptOutcome> kept = new ConcurrentHashMap<>();
-  private final Queue<KeptOutcome> oldestFirst = new ArrayDeque<>();
+  private final Queue<String> oldestFirst = new ArrayDeque<>();
   private final Map<String, Integer> keptByOwner = new HashMap<>();
+  private int keptInAll;
   private int keptWithQuota;
   private long clockMs;
   private long lastTickMs;
@@ -83,6 +88,26 @@ public final class Outcomes {
     }
   }
 
+  /** What {@link #keepReply} saved for that request. */
+  public Optional<ByteString> replyTo(String request) {
+    return Optional.ofNullable(kept.get(request))
+        .map(KeptOutcome::getReply)
+        .filter(reply -> !reply.isEmpty());
+  }
+
+  /**
+   * Returns the request's first reply, which takes the room of as many keys as its size is worth.
+   */
+  ByteString keepReply(KeepReply offered) {
+    KeptOutcome before = kept.get(offered.getRequest());
+    if (before != null && before.getReply().isEmpty()) {
+      KeptOutcome after = before.toBuilder().setReply(offered.getReply()).build();
+      kept.put(offered.getRequest(), after);
+      count(after, weightOf(after) - weightOf(before));
+    }
+    return replyTo(offered.getRequest()).orElse(ByteString.EMPTY);
+  }
+
   /** Null if this request is new. */
   @Nullable Outcome of(String request) {
     return kept(request).orElse(recent.get(request));
@@ -102,7 +127,7 @@ public final class Outcomes {
       throw full(token.getOwner());
     }
     long most = Math.max(MAX_KEYS, caller.getRoomBytes() / KEY_BYTES);
-    int counted = countsApart(token, caller) ? keptWithQuota : kept.size();
+    int counted = countsApart(token, caller) ? keptWithQuota : keptInAll;
     if (counted >= (token.getUnlimited() ? most : MAX_KEYS_WITH_QUOTA)) {
       throw full("the cluster");
     }
@@ -176,12 +201,15 @@ public final class Outcomes {
     lastTickMs = nowMs;
     // An outcome bears the time of the tick before it, which is up to a step too early.
     long beforeMs = clockMs - retentionMs - MAX_STEP_MS;
-    while (!oldestFirst.isEmpty() && oldestFirst.element().getKeptAtMs() < beforeMs) {
-      KeptOutcome expired = oldestFirst.remove();
+    while (!oldestFirst.isEmpty() && queued(oldestFirst.element()).getKeptAtMs() < beforeMs) {
+      KeptOutcome expired = queued(oldestFirst.remove());
       kept.remove(expired.getRequest());
-      keptWithQuota -= expired.getWithQuota() ? 1 : 0;
-      keptByOwner.computeIfPresent(expired.getOwner(), (owner, n) -> n == 1 ? null : n - 1);
+      count(expired, -weightOf(expired));
     }
+  }
+
+  private KeptOutcome queued(String request) {
+    return requireNonNull(kept.get(request));
   }
 
   Snapshot.Builder addTo(Snapshot.Builder snapshot) {
@@ -191,14 +219,23 @@ public final class Outcomes {
             SavedKeys.newBuilder()
                 .setClockMs(clockMs)
                 .setLastTickMs(lastTickMs)
-                .addAllOutcomes(oldestFirst));
+                .addAllOutcomes(oldestFirst.stream().map(this::queued).toList()));
   }
 
   private void add(KeptOutcome outcome) {
     kept.put(outcome.getRequest(), outcome);
-    oldestFirst.add(outcome);
-    keptWithQuota += outcome.getWithQuota() ? 1 : 0;
-    keptByOwner.merge(outcome.getOwner(), 1, Integer::sum);
+    oldestFirst.add(outcome.getRequest());
+    count(outcome, weightOf(outcome));
+  }
+
+  private static int weightOf(KeptOutcome outcome) {
+    return 1 + outcome.getReply().size() / KEY_BYTES;
+  }
+
+  private void count(KeptOutcome outcome, int keys) {
+    keptInAll += keys;
+    keptWithQuota += outcome.getWithQuota() ? keys : 0;
+    keptByOwner.merge(outcome.getOwner(), keys, (a, b) -> a + b == 0 ? null : a + b);
   }
 
   private static Outcome shortened(Outcome outcome) {

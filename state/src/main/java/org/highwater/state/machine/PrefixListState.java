@@ -80,6 +80,13 @@ public final class PrefixListState {
     this.lateStarts = List.copyOf(lateStarts);
   }
 
+  /** A copy that later changes of the original do not reach. */
+  PrefixListState(PrefixListState original) {
+    superseded = original.superseded;
+    versions = original.versions;
+    lateStarts = original.lateStarts;
+  }
+
   /**
    * The first epoch that a saved version got, even if it has been forgotten since. Empty while it
    * is pending. One that was replaced while it was pending waits for its successor.

@@ -130,11 +130,11 @@ public final class QueryState {
     replan();
   }
 
-  /** A copy to try submissions on. It shares the lists and secrets, which those only read. */
+  /** A copy to try submissions on. It shares the secrets, which those only read. */
   QueryState(QueryState original) {
     switches = original.switches;
     rotation = original.rotation;
-    lists = original.lists;
+    lists = new PrefixListState(original.lists);
     version = original.version;
     baseVersion = original.baseVersion;
     validFromEpoch = original.validFromEpoch;
@@ -275,6 +275,14 @@ public final class QueryState {
     return List.copyOf(byNumber.values());
   }
 
+  /** The numbers of the overview's standing queries, rising. */
+  public List<Long> overview() {
+    return byNumber.values().stream()
+        .filter(query -> query.isStanding() && query.isOfTheOverview())
+        .map(StoredQuery::number)
+        .toList();
+  }
+
   public QuotaUse quotaUseOf(String owner) {
     return totals.quotaUseOf(owner);
   }
@@ -412,16 +420,7 @@ public final class QueryState {
     List<PlannedQuery> queries = new ArrayList<>(plan.queries());
     queries.add(planned);
     countInPlan(stored);
-    plan =
-        new Plan(
-            version,
-            baseVersion,
-            validFromEpoch,
-            plan.secrets(),
-            switches,
-            queries,
-            plan.lists(),
-            plan.superseded());
+    setPlan(queries, plan.superseded().queries());
     return stored;
   }
 
@@ -876,6 +875,7 @@ public final class QueryState {
     return since;
   }
 
+  /** The only place that makes a plan, so a replica that loads a snapshot makes the same one. */
   private void setPlan(List<PlannedQuery> planned, List<PlannedQuery> superseded) {
     plan =
         new Plan(

@@ -26,6 +26,7 @@ import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
+import org.highwater.state.message.TurnOverviewOn;
 import org.highwater.state.model.IncidentArchive;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.BadFrameException;
@@ -192,7 +193,7 @@ final class RequestApplier {
     if (outcome.getCode() == Code.SUPERSEDED
         || outcome.getCode() == Code.TOO_MANY_KEYS
         || (outcome.getCode() == Code.CAPACITY_CHANGED
-            && (command.hasListClaim() || command.hasEdit()))) {
+            && (command.hasListClaim() || command.hasEdit() || command.hasTurnOverviewOn()))) {
       // Nothing was decided, and the same request may come again.
       return outcome;
     }
@@ -376,6 +377,8 @@ final class RequestApplier {
             command.getCaller().getRules() >= 5 ? parts.alerts.standingOn(number) : List.of();
         return about(parts.queries.cancel(number, token, lastEpoch(command), nowMs, rules));
       }
+      case TURN_OVERVIEW_ON -> turnOverviewOn(command, token, requireNonNull(limits));
+      case TURN_OVERVIEW_OFF -> cancelAll(parts.queries.overview(), command, token);
       case ADD_ALERT_RULE -> {
         long nextEpoch = parts.answers.highestEpoch() + 1;
         return Outcome.newBuilder()
@@ -473,6 +476,39 @@ final class RequestApplier {
     }
     parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
     return Outcome.getDefaultInstance();
+  }
+
+  /** If a submission does not go as it was assessed, the same request comes again for the rest. */
+  private void turnOverviewOn(Command command, Token token, SizeLimits limits) {
+    TurnOverviewOn on = command.getTurnOverviewOn();
+    if (!parts.queries.overview().equals(on.getStandingList())) {
+      throw new CommandRejectedException(Code.CAPACITY_CHANGED, "the overview has changed");
+    }
+    cancelAll(on.getCancelsList(), command, token);
+    long savedAfter = parts.queries.lastNumber();
+    for (Submit submit : on.getSubmitsList()) {
+      Command one = command.toBuilder().setSubmit(submit).build();
+      long foreseen = parts.queries.lastNumber() - savedAfter;
+      try {
+        if (parts.queries.knows(token.getOwner(), submit.getReceipt().getIdempotencyKey())) {
+          throw new CommandRejectedException(Code.CONFLICT, "another request came first");
+        }
+        audit(
+            one,
+            token,
+            about(
+                parts.queries.submit(one, token, firstEpoch(one), parts.timeMs, limits, foreseen)));
+      } catch (CommandRejectedException refusal) {
+        throw new CommandRejectedException(Code.CAPACITY_CHANGED, refusal.outcome().getDetail());
+      }
+    }
+  }
+
+  private void cancelAll(List<Long> numbers, Command command, Token token) {
+    for (long number : numbers) {
+      Command one = command.toBuilder().setCancel(number).build();
+      audit(one, token, carryOut(one, token, null));
+    }
   }
 
   private Outcome putList(Command command, Token token) {

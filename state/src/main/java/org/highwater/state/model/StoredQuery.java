@@ -28,6 +28,10 @@ import org.highwater.state.message.Token;
  */
 public record StoredQuery(
     List<QueryVersion> versions, long cancelledAtMs, List<AlertRule> endedRules) {
+
+  /** The idempotency keys of the overview's queries begin so. No header holds a line break. */
+  public static final String OVERVIEW_KEY = "\noverview ";
+
   public StoredQuery {
     versions = List.copyOf(versions);
     endedRules = List.copyOf(endedRules);
@@ -87,6 +91,10 @@ public record StoredQuery(
   /** Whether the leader submitted it for an incident. */
   public boolean isFollowUp() {
     return owner().equals(IncidentArchive.FOLLOW_UP_OWNER);
+  }
+
+  public boolean isOfTheOverview() {
+    return first().receipt().getIdempotencyKey().startsWith(OVERVIEW_KEY);
   }
 
   public boolean isStanding() {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.Verdict;
@@ -116,6 +117,27 @@ class DepartedLabelsTest {
     assertThat(leastIn(plan(), now())).isEqualTo(5_000);
   }
 
+  @Test
+  void aQueryThatBeginsBeforeASavedVersionDoesOwesItsDepartingLabelsTheirLimits(
+      @TempDir Path directory) throws IOException {
+    replica.request(Command.newBuilder().setEnrol("0-3999"));
+    Map<String, Integer> limits = new HashMap<>();
+    SplittableRandom random = new SplittableRandom(1);
+    while (limits.size() < 20_000) {
+      limits.put(Long.toHexString(random.nextLong()), 90_000);
+    }
+    long left = put(limits);
+    submitOnly();
+    Plan submitted = plan();
+
+    assertThat(submitted.standing().getFirst().firstEpoch()).isLessThan(left);
+    assertThat(leastIn(submitted, left)).isEqualTo(10);
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+    assertThat(plan().lists().getLast().formerLimits())
+        .isEqualTo(submitted.lists().getLast().formerLimits());
+  }
+
   private static double leastIn(Plan plan, long epoch) {
     return plan.activeIn(epoch).getFirst().query().threshold().value();
   }
@@ -136,11 +158,15 @@ class DepartedLabelsTest {
   }
 
   private void submit() {
+    submitOnly();
+    run(3);
+  }
+
+  private void submitOnly() {
     CapacityClaim claim = new CapacityClaim(plan().version(), Cost.NONE, Cost.NONE);
     replica.request(
         AdmissionCodec.submit(
             QUERY, new Verdict.Admitted(new Envelope(1e6, 1e5), claim, false), "", 0));
-    run(3);
   }
 
   /** Returns the version's first epoch. */
@@ -149,7 +175,10 @@ class DepartedLabelsTest {
     Map<String, ColumnValue> column = new HashMap<>();
     limits.forEach(
         (label, limit) -> {
-          entries.put(Prefixes.parse("10." + entries.size() + ".0.0/16").orElseThrow(), label);
+          entries.put(
+              Prefixes.parse("10.%d.%d.0/24".formatted(entries.size() / 256, entries.size() % 256))
+                  .orElseThrow(),
+              label);
           column.put(label, new ColumnValue(limit, ColumnValue.Unit.AMOUNT));
         });
     PrefixList list = PrefixList.of(entries, Map.of("limit", column));

@@ -29,6 +29,8 @@ import org.highwater.state.message.EndFollowUps;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.HistoryPage;
 import org.highwater.state.message.Incident;
+import org.highwater.state.message.KeepReply;
+import org.highwater.state.message.KeptOutcome;
 import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.MemberSite;
 import org.highwater.state.message.NameDevices;
@@ -52,6 +54,7 @@ import org.highwater.state.message.Submit;
 import org.highwater.state.message.SubmitBatch;
 import org.highwater.state.message.Tick;
 import org.highwater.state.message.Token;
+import org.highwater.state.message.TurnOverviewOn;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.wire.tls.WireVersion;
 
@@ -121,6 +124,20 @@ final class RandomCommands {
       case SUBMIT_BATCH ->
           command.setSubmitBatch(
               SubmitBatch.newBuilder().addSubmits(submit()).addSubmits(submit()));
+      case TURN_OVERVIEW_ON ->
+          command.setTurnOverviewOn(
+              TurnOverviewOn.newBuilder()
+                  .addAllStanding(state.queries().overview())
+                  .addSubmits(submit()));
+      case TURN_OVERVIEW_OFF -> command.setTurnOverviewOff(true);
+      case KEEP_REPLY ->
+          command.setKeepReply(
+              KeepReply.newBuilder()
+                  .setRequest(
+                      state.snapshot().getKeys().getOutcomesList().stream()
+                          .map(KeptOutcome::getRequest)
+                          .reduce("", (_, later) -> later))
+                  .setReply(ByteString.copyFromUtf8(small().repeat(200))));
       case FOLLOW_UP -> command.setFollowUp(submit());
       case END_FOLLOW_UPS -> command.setEndFollowUps(EndFollowUps.newBuilder().addQueries(number));
       case EDIT -> query == null ? tick() : AdmissionCodec.edit(query, command.setSubmit(submit()));

@@ -67,7 +67,7 @@ class FuzzIT {
               + "|(ClassCast|NumberFormat|ConcurrentModification|NoSuchElement|ArrayStore)Exception"
               + "|(UnsupportedOperation|Buffer(Under|Over)flow|DateTime)Exception"
               + "|(OutOfMemory|StackOverflow|Assertion)Error"
-              + "| ERROR \\w+ - (.* failed$|No \\w+ could|Could not|.* could not be merged)");
+              + "| ERROR \\w+ - (.* failed(, and will be tried again)?$|No \\w+ could|Could not|.* could not be merged)");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

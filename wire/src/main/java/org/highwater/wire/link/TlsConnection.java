@@ -37,6 +37,7 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.process.FatalErrors;
+import org.highwater.wire.process.RepeatedFailures;
 import org.highwater.wire.tls.Identity;
 import org.highwater.wire.tls.WireVersion;
 import org.slf4j.Logger;
@@ -376,8 +377,21 @@ public final class TlsConnection extends SimpleChannelInboundHandler<byte[]> imp
     deliver(
         () -> {
           readNanos = nowNanos;
-          listener.received(this, message);
+          receive(message);
         });
+  }
+
+  /** Whatever one node sends, it costs only the connection with that node. */
+  private void receive(byte[] message) {
+    try {
+      listener.received(this, message);
+    } catch (BadFrameException e) {
+      throw e;
+    } catch (RuntimeException e) {
+      FatalErrors.check(e);
+      RepeatedFailures.OF_THIS_PROCESS.note("Handling another node's message", e);
+      close();
+    }
   }
 
   @Override

@@ -2,9 +2,11 @@ package org.highwater.wire.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -13,6 +15,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.highwater.wire.tls.Identity;
@@ -36,6 +39,36 @@ class TlsConnectionTest {
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
 
     assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void aMessageThatItsListenerCannotHandleClosesOnlyItsConnection() throws Exception {
+    List<Throwable> escaped = new ArrayList<>();
+    TlsConnection connection =
+        new TlsConnection(
+            new Connection.Listener() {
+              @Override
+              public void opened(Connection connection, Identity peer) {}
+
+              @Override
+              public void received(Connection connection, byte[] message) {
+                throw new IndexOutOfBoundsException("an odd name");
+              }
+
+              @Override
+              public void closed(Connection connection) {}
+            },
+            task -> Optional.ofNullable(catchThrowable(task::run)).ifPresent(escaped::add));
+    EmbeddedChannel channel = new EmbeddedChannel(connection);
+    var socket = TlsConnection.class.getDeclaredField("channel");
+    socket.setAccessible(true);
+    socket.set(connection, channel);
+
+    channel.writeInbound((Object) new byte[1]);
+    channel.runPendingTasks();
+
+    assertThat(escaped).isEmpty();
+    assertThat(channel.isOpen()).isFalse();
   }
 
   /** Runs in a process of its own, whose descriptors it uses up. */

@@ -1,5 +1,8 @@
 package org.highwater.coordinator.api.call;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -14,12 +17,14 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.history.HistoryKeeper;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.query.Filter;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.KeepReply;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.RequestIds;
@@ -42,6 +47,9 @@ public record Backend(
     PrometheusMeterRegistry metrics) {
 
   private static final String LAST_CHANGE = "Highwater-Last-Change";
+
+  /** The wire version that has kept replies, the overview's commands, and awaited series. */
+  private static final int KEPT_REPLIES_VERSION = 10;
 
   /** Each lost race means that another change got in, at another coordinator or at a first try. */
   private static final int RACES = 200;
@@ -285,6 +293,55 @@ public record Backend(
   /** Whether {@link #change} would only repeat the outcome of an earlier attempt. */
   public boolean isDecided(Call call, Command.Builder command) {
     return state.outcomes().kept(callerOf(call, command).getRequest()).isPresent();
+  }
+
+  /**
+   * What a reply says of the state after a change. With an idempotency key, the log keeps the first
+   * that any coordinator made, so every retry says the same. It must hold no secret.
+   */
+  public ObjectNode firstReply(Call call, Command.Builder command, Supplier<ObjectNode> present) {
+    Optional<ObjectNode> earlier = earlierReply(call, command);
+    if (earlier.isPresent() || call.idempotencyKey().isEmpty() || !isUpgradedFromWire9()) {
+      return earlier.orElseGet(present);
+    }
+    ObjectNode reply = present.get();
+    KeepReply.Builder offered =
+        KeepReply.newBuilder()
+            .setRequest(callerOf(call, command).getRequest())
+            .setReply(ByteString.copyFrom(Zstd.compress(Json.bytes(reply))));
+    ByteString kept = requestAnyway(call, Command.newBuilder().setKeepReply(offered)).getReply();
+    return kept.isEmpty() ? reply : unpacked(kept);
+  }
+
+  /**
+   * What {@link #firstReply} gave an earlier attempt at this very request, as far as is known here.
+   */
+  public Optional<ObjectNode> earlierReply(Call call, Command.Builder command) {
+    Caller.Builder caller = callerOf(call, command);
+    return state
+        .outcomes()
+        .kept(caller.getRequest())
+        .filter(outcome -> outcome.getBodyDigest() == caller.getBodyDigest())
+        .flatMap(_ -> state.outcomes().replyTo(caller.getRequest()))
+        .map(Backend::unpacked);
+  }
+
+  /** Until then, some coordinator may not know what wire version 10 added to the log. */
+  public boolean isUpgradedFromWire9() {
+    return state.wireVersion() >= KEPT_REPLIES_VERSION;
+  }
+
+  public void requireUpgradeFromWire9() {
+    catchUp();
+    if (!isUpgradedFromWire9()) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "the cluster is being upgraded: run \"highwater upgrade finalize\" first");
+    }
+  }
+
+  private static ObjectNode unpacked(ByteString reply) {
+    return (ObjectNode) QueryJson.readTree(Zstd.decompress(reply.toByteArray()));
   }
 
   private static Caller.Builder callerOf(Call call, Command.Builder command) {

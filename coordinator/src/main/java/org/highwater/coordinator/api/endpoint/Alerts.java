@@ -103,8 +103,13 @@ final class Alerts {
     }
     // Without it the log would compare rules as its first release did.
     rule.setAbsent(AbsentSwitches.getDefaultInstance());
-    AlertRule saved =
-        backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
+    Command.Builder command = Command.newBuilder().setAddAlertRule(rule);
+    AlertRule saved = backend.change(call, command).getAlertRule();
+    ObjectNode json = backend.firstReply(call, command, () -> added(saved));
+    return Reply.json(json).withStatus(201);
+  }
+
+  private ObjectNode added(AlertRule saved) {
     ObjectNode json = view(saved);
     backend
         .state()
@@ -112,7 +117,7 @@ final class Alerts {
         .destination(saved.getDestination())
         .filter(AlertState::announcesRoutes)
         .ifPresent(_ -> json.put("wait_epochs", saved.getForEpochs()));
-    return Reply.json(json).withStatus(201);
+    return json;
   }
 
   Reply removeRule(Call call) {

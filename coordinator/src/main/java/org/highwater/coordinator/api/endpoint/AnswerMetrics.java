@@ -148,7 +148,8 @@ final class AnswerMetrics {
       Query query = one.query().query().withName(nameOf(one, names));
       Listing listing = recent.read(head.query(), head.epoch(), head.revision(), evenPart);
       if (listing != null) {
-        claims.add(new Claim(query, head, listing, recent.peaks(head.query(), minute, evenPart)));
+        claims.add(
+            new Claim(query, head, listing, recent.peaks(head.query(), query, minute, evenPart)));
       }
     }
     Exposition text = new Exposition();
@@ -199,7 +200,7 @@ final class AnswerMetrics {
     Peaks peaks = claim.peaks();
     peaks.largest().forEach(addIfItFits);
     if (added.size() < Math.min(mostKeys, peaks.leastKeyCount()) && text.size < fullSize) {
-      peaks = recent.peaks(claim.head().query(), minute, mostKeys);
+      peaks = recent.peaks(claim.head().query(), claim.query(), minute, mostKeys);
       peaks.largest().forEach(addIfItFits);
     }
     text.add(
@@ -216,8 +217,7 @@ final class AnswerMetrics {
         "key_peak_" + unit(query.measure().kind()),
         "A key's highest estimate in the answers and revisions that were published in the last minute",
         all,
-        Rates.perSecond(
-            query.withWindowEpochs(peak.source().coveredEpochs()), peak.listed().estimate()));
+        peak.shown());
     text.add(
         "key_peak_close_timestamp_seconds",
         "When the epoch of that estimate closed",

@@ -21,6 +21,7 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
+import org.highwater.state.model.StoredQuery;
 import org.jspecify.annotations.Nullable;
 
 /** Reading published answers, exactly as their merge rendered them. */
@@ -103,10 +104,11 @@ final class AnswerReads {
     }
     backend.catchUp();
     backend.requireWholeLog();
-    long query = Queries.find(backend, call.pathParameter("id")).number();
+    StoredQuery query = Queries.find(backend, call.pathParameter("id"));
     return Reply.inItsTurn(
         () -> {
-          RecentKeys.Peaks peaks = recent.peaks(query, recent.lastMinute(), (int) top);
+          RecentKeys.Peaks peaks =
+              recent.peaks(query.number(), query.newest().query(), recent.lastMinute(), (int) top);
           return Reply.json(Json.written(json -> write(json, peaks)));
         });
   }

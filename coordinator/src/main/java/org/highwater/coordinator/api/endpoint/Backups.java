@@ -85,8 +85,13 @@ public final class Backups {
         backup.getSerializedSize() > PART_BYTES ? sendAhead(call, backup) : backup.toBuilder();
     rest.setIdsFromClock(true)
         .setProvisional(!backend.fleet().hasSecondClock(backend.log().voters().size()));
-    backend.change(call, Command.newBuilder().setRestore(rest));
+    Command.Builder command = Command.newBuilder().setRestore(rest);
+    backend.change(call, command);
     backend.catchUp();
+    return Reply.json(backend.firstReply(call, command, () -> restored(call, backup)));
+  }
+
+  private ObjectNode restored(Call call, Backup backup) {
     ObjectNode json =
         Json.object()
             .put("queries", backup.getQueries().getQueriesCount())
@@ -94,7 +99,7 @@ public final class Backups {
             .put("first_epoch", backend.state().answers().oldestEpoch());
     boolean callerRevoked =
         backend.state().tokens().withId(call.token().getId()).orElseThrow().getRevokedAtMs() != 0;
-    return Reply.json(callerRevoked ? json.put("revoked_token", call.token().getId()) : json);
+    return callerRevoked ? json.put("revoked_token", call.token().getId()) : json;
   }
 
   private Backup withLaterRevocations(Backup backup) {

@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -31,6 +32,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.TokenState;
 import org.highwater.wire.build.Build;
+import org.highwater.wire.process.RepeatedFailures;
 import org.jspecify.annotations.Nullable;
 
 /** How this coordinator is doing. None of it needs a majority, since it matters most without. */
@@ -65,6 +67,13 @@ public final class Health {
         .register(backend.metrics());
     Gauge.builder("highwater.tokens.expiring", () -> expiringTokens(backend))
         .description("Valid tokens that reach their default expiry within 30 days")
+        .register(backend.metrics());
+    FunctionCounter.builder(
+            "highwater.work.failures",
+            RepeatedFailures.OF_THIS_PROCESS,
+            all -> (double) all.count())
+        .description(
+            "Attempts at periodic work, or at a node's message, that failed and are repeated")
         .register(backend.metrics());
     Gauge.builder("highwater.ready", () -> backend.unfitBecause().isEmpty() ? 1 : 0)
         .description("1 while caught up and in touch with a majority")
@@ -141,6 +150,7 @@ public final class Health {
         .put("bytes", backend.history().bytes())
         .put("unchecked_files", backend.history().uncheckedFiles())
         .put("lacking_files", backend.history().lackingFiles());
+    RepeatedFailures.OF_THIS_PROCESS.lasting().forEach(json.putArray("troubles")::add);
     addCoordinators(json.putArray("coordinators"), catalog);
     addSites(json.putArray("sites"), Site.allOf(catalog, backend.fleet(), devices));
     return Reply.json(

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -45,12 +46,12 @@ final class Membership {
   }
 
   Reply enrol(Call call) {
-    return enrolled(after(call, Command.newBuilder().setEnrol(Devices.ids(call).toString())));
+    return after(call, Command.newBuilder().setEnrol(Devices.ids(call).toString()), this::enrolled);
   }
 
   Reply retire(Call call) {
     return onceSecretIsReplaced(
-        enrolled(after(call, Command.newBuilder().setRetire(Devices.ids(call).toString()))));
+        after(call, Command.newBuilder().setRetire(Devices.ids(call).toString()), this::enrolled));
   }
 
   Reply nameDevices(Call call) {
@@ -73,8 +74,10 @@ final class Membership {
       command.addNames(
           DeviceName.newBuilder().setId(Integer.parseInt(id)).setName(name.asText("")));
     }
-    after(call, Command.newBuilder().setNameDevices(command));
-    return Reply.json(Json.object().put("named", backend.state().deviceNames().size()));
+    return after(
+        call,
+        Command.newBuilder().setNameDevices(command),
+        () -> Json.object().put("named", backend.state().deviceNames().size()));
   }
 
   Reply put(Call call) {
@@ -90,7 +93,7 @@ final class Membership {
             .setVoter(body.flag("voter", true));
     requireSameVoters(member.getName(), member.getVoter());
     member.setTakesNoReports(!body.flag("aggregator", aggregates(member.getName())));
-    return coordinators(after(call, Command.newBuilder().setPutMember(member)));
+    return after(call, Command.newBuilder().setPutMember(member), this::members);
   }
 
   /** True of a new member. A change of addresses alone changes no role. */
@@ -112,14 +115,17 @@ final class Membership {
       removal.addSignedRevocations(
           verified(offered.getKey(), offered.getValue(), "revocations").line());
     }
-    ObjectNode json = members(after(call, removal));
     return onceSecretIsReplaced(
-        Reply.json(isUnknown ? json.put("certificate_unknown", true) : json));
+        after(
+            call,
+            removal,
+            () -> isUnknown ? members().put("certificate_unknown", true) : members()));
   }
 
   Reply seal(Call call) {
     String cluster = backend.log().cluster().orElseThrow(backend::notReady);
-    after(call, Command.newBuilder().setSeal(cluster));
+    backend.change(call, Command.newBuilder().setSeal(cluster));
+    backend.catchUpAnyway();
     return Reply.json(Json.object().put("cluster", cluster));
   }
 
@@ -139,11 +145,12 @@ final class Membership {
   Reply revoke(Call call) {
     Revocation signed =
         verified(call.pathParameter("serial"), optionalField(call, "signature"), "signature");
-    after(
+    backend.change(
         call,
         Command.newBuilder()
             .setRevokeCertificate(signed.hex())
             .addSignedRevocations(signed.line()));
+    backend.catchUpAnyway();
     return onceSecretIsReplaced(revocationsNow());
   }
 
@@ -190,10 +197,10 @@ final class Membership {
         .put("aggregator", member.aggregator());
   }
 
-  private Catalog after(Call call, Command.Builder command) {
+  private Reply after(Call call, Command.Builder command, Supplier<ObjectNode> reply) {
     backend.change(call, command);
     backend.catchUpAnyway();
-    return backend.state().catalog();
+    return Reply.json(backend.firstReply(call, command, reply));
   }
 
   /**
@@ -215,15 +222,12 @@ final class Membership {
         : new Postponed(POLL_MS, () -> onceSecretIsReplaced(reply, startNanos));
   }
 
-  private static Reply enrolled(Catalog catalog) {
-    return Reply.json(Json.object().put("enrolled", catalog.enrolled().toString()));
+  private ObjectNode enrolled() {
+    return Json.object().put("enrolled", backend.state().catalog().enrolled().toString());
   }
 
-  private static Reply coordinators(Catalog catalog) {
-    return Reply.json(members(catalog));
-  }
-
-  private static ObjectNode members(Catalog catalog) {
+  private ObjectNode members() {
+    Catalog catalog = backend.state().catalog();
     ObjectNode json = Json.object();
     json.putArray("coordinators").addAll(catalog.members().stream().map(Membership::view).toList());
     return json;

@@ -157,6 +157,7 @@ public final class PrefixLists {
             .setPutList(SavedList.newBuilder().setName(name).setContent(encoded));
     Outcome outcome = save(call, command, content);
     ObjectNode view = body.withOmissions(view(outcome.getList(), content));
+    view.setAll(backend.firstReply(call, command, () -> view.deepCopy().retain("queries")));
     return backend.onceSwitchesHave(
         /* needsLists= */ true,
         () ->

@@ -15,6 +15,8 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Rates;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,15 +61,15 @@ public final class RecentKeys {
     }
   }
 
-  /** A key as it was in the answer that gave it the highest rate. */
-  record Peak(ListedKey listed, Listing source) {
-    private double perEpoch() {
-      return listed.estimate() / source.coveredEpochs();
-    }
-  }
+  /**
+   * A key as it was in the answer that gave it the highest value.
+   *
+   * @param shown that value: a sum's rate, or a distinct count as it is
+   */
+  record Peak(ListedKey listed, Listing source, double shown) {}
 
   /**
-   * @param largest highest rate first
+   * @param largest highest first
    * @param leastKeyCount there are at least this many different keys. It is more than {@code
    *     largest} has if any were left out.
    */
@@ -97,16 +99,17 @@ public final class RecentKeys {
   }
 
   /** Answers are sorted, so the largest peaks are among the largest keys of each. */
-  Peaks peaks(long query, Minute minute, int most) {
+  Peaks peaks(long query, Query asked, Minute minute, int most) {
     Map<List<Object>, Peak> peaks = new LinkedHashMap<>();
     int keyCount = 0;
     for (Listing listing : listings(query, minute, most)) {
       keyCount = Math.max(keyCount, listing.keyCount());
       List<ListedKey> unsurpassed = new ArrayList<>();
+      Query covered = asked.withWindowEpochs(listing.coveredEpochs());
       for (ListedKey key : listing.keys()) {
-        Peak peak = new Peak(key, listing);
+        Peak peak = new Peak(key, listing, Rates.perSecond(covered, key.estimate()));
         Peak later = peaks.get(key.key());
-        if (later == null || peak.perEpoch() > later.perEpoch()) {
+        if (later == null || peak.shown() > later.shown()) {
           peaks.put(key.key(), peak);
           unsurpassed.add(key);
         }
@@ -115,7 +118,7 @@ public final class RecentKeys {
     }
     return new Peaks(
         peaks.values().stream()
-            .sorted(Comparator.comparingDouble(Peak::perEpoch).reversed())
+            .sorted(Comparator.comparingDouble(Peak::shown).reversed())
             .limit(most)
             .toList(),
         Math.max(keyCount, peaks.size()));

@@ -101,7 +101,9 @@ public final class Tokens {
       String firstHash = Secrets.sha256(secret);
       token = backend.lookUp(() -> backend.state().tokens().withHash(firstHash)).orElseThrow();
     }
-    return Reply.json(view(token).put("token", secret)).withStatus(201);
+    // A retry is told what the first attempt was, whatever has become of the token since.
+    Token issued = token.toBuilder().clearRevokedAtMs().build();
+    return Reply.json(view(issued).put("token", secret)).withStatus(201);
   }
 
   private static String derivedSecret(Call call, String salt) {

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.incident;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.LinkedHashMap;
@@ -24,6 +26,7 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.RouteReport;
+import org.highwater.state.model.RequestIds;
 
 /**
  * The routes of firing alerts, as {@code highwater mitigate} last reported them, and operators'
@@ -58,6 +61,18 @@ public final class Mitigations {
 
   private Reply decide(Call call, boolean approved) {
     String id = call.pathParameter("id");
+    // Both decisions are one kind of command, so the verb is part of what a key stands for.
+    Call keyed =
+        call.withBody(
+            ((approved ? "approve " : "withdraw ") + RequestIds.digestOf(call.body()))
+                .getBytes(UTF_8));
+    Command.Builder command =
+        Command.newBuilder().setDecideRoute(RouteDecision.getDefaultInstance());
+    backend.catchUp();
+    Optional<ObjectNode> earlier = backend.earlierReply(keyed, command);
+    if (earlier.isPresent()) {
+      return Reply.json(earlier.get());
+    }
     Mitigation mitigation =
         all()
             .filter(one -> one.id().equals(id))
@@ -84,18 +99,17 @@ public final class Mitigations {
     }
     boolean overrules = inForce.filter(saved -> saved.getApproved() != approved).isPresent();
     backend.change(
-        call,
-        Command.newBuilder()
-            .setDecideRoute(
-                RouteDecision.newBuilder()
-                    .setRule(mitigation.rule().getNumber())
-                    .setKey(mitigation.track().getKey())
-                    .setSinceEpoch(mitigation.track().getSinceEpoch())
-                    .setTraffic(mitigation.track().getTraffic())
-                    .setApproved(approved)
-                    .setUnlessOpposed(version.isPresent() && !overrules)));
+        keyed,
+        command.setDecideRoute(
+            RouteDecision.newBuilder()
+                .setRule(mitigation.rule().getNumber())
+                .setKey(mitigation.track().getKey())
+                .setSinceEpoch(mitigation.track().getSinceEpoch())
+                .setTraffic(mitigation.track().getTraffic())
+                .setApproved(approved)
+                .setUnlessOpposed(version.isPresent() && !overrules)));
     backend.catchUp();
-    return Reply.json(view(mitigation));
+    return Reply.json(backend.firstReply(keyed, command, () -> view(mitigation)));
   }
 
   /** The version that the caller saw, if it names one. */

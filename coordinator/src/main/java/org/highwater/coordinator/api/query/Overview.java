@@ -1,5 +1,8 @@
 package org.highwater.coordinator.api.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.EnumMap;
@@ -8,25 +11,29 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.highwater.admission.decision.Admission;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Continued;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.overview.Panel;
-import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.QueryIds;
-import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
+import org.highwater.state.machine.BatchDraft;
 import org.highwater.state.machine.QueryState;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
+import org.highwater.state.message.TurnOverviewOn;
 import org.highwater.state.model.StoredQuery;
+import org.highwater.state.submit.CommandSubmitter;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the overview on and off, and names its queries. Every request may be repeated. */
+/** Turns the overview on and off, each by one command in the log, and names its queries. */
 public final class Overview {
   private static final String DEFAULT_CUSTOMERS = "customers";
 
@@ -38,88 +45,122 @@ public final class Overview {
 
   public Reply show(Call call) {
     backend.catchUp();
-    return view(Map.of());
+    return Reply.json(view(Map.of()));
   }
 
   /** Submits, as the caller, each panel's query that does not stand. One may be refused alone. */
   public Reply turnOn(Call call) {
-    return backend.onceTrafficIsKnown(List.of(Filter.ALL), Work.PLANNING, () -> submitAll(call));
-  }
-
-  private Reply submitAll(Call call) {
-    backend.catchUp();
-    Assessment.requireDiskRoom(backend);
     String named = call.parameters().get("customers");
-    if (named != null && !hasList(named)) {
-      throw Problem.malformed("customers", "there is no prefix list of that name");
-    }
-    String customers = named == null ? DEFAULT_CUSTOMERS : named;
-    Panel.CUSTOMERS
-        .standingIn(queries())
-        .filter(query -> named != null && !query.planned().uses(named))
-        .forEach(query -> cancel(call, query));
+    // The list's name is all that tells two such requests apart.
+    Call keyed = call.withBody(named == null ? new byte[0] : named.getBytes(UTF_8));
+    return backend.onceTrafficIsKnown(
+        List.of(Filter.ALL), Work.PLANNING, () -> submitAll(keyed, named));
+  }
+
+  private Reply submitAll(Call call, @Nullable String named) {
+    backend.requireUpgradeFromWire9();
+    Command.Builder command =
+        Command.newBuilder()
+            .setAwaitsSwitches(true)
+            .setTurnOverviewOn(TurnOverviewOn.getDefaultInstance());
     Map<Panel, String> refusals = new EnumMap<>(Panel.class);
-    for (Panel panel : Panel.values()) {
-      if (panel != Panel.CUSTOMERS || hasList(customers)) {
-        submit(call, panel, panel.request(customers)).ifPresent(why -> refusals.put(panel, why));
-      }
-    }
-    List<StoredQuery> standing = standing();
-    if (standing.isEmpty()) {
-      throw new Problem(Problem.Kind.DOES_NOT_FIT, String.valueOf(refusals.get(Panel.BITS)));
-    }
-    return backend.onceSwitchesHave(
-        standing.stream().anyMatch(query -> Queries.needsLists(backend, query.number())),
-        () ->
-            standing.stream().allMatch(this::isConfirmed)
-                ? Optional.of(view(refusals))
-                : Optional.empty());
-  }
-
-  public Reply turnOff(Call call) {
-    backend.catchUp();
-    standing().forEach(query -> cancel(call, query));
-    return view(Map.of());
-  }
-
-  /** Returns why it was refused. A refusal stays out of the log, where it would use up the key. */
-  private Optional<String> submit(Call call, Panel panel, QueryRequest request) {
     long firstVersion = backend.state().catalog().plan().version();
     for (int round = 0; round < Assessment.ROUNDS; round++) {
-      String key = panel.nextKey(queries());
-      if (panel.firstIn(queries()).isPresent()) {
-        return Optional.empty();
-      }
-      Catalog catalog = backend.state().catalog();
-      Assessment assessment =
-          new Assessment(
-              backend,
-              backend::admissionWithFreshStats,
-              request,
-              OptionalLong.empty(),
-              queries().allowanceOf(call.token()),
-              catalog);
-      if (!assessment.fitsBudgetsAndQuota()) {
-        return Optional.of(assessment.explanation().path("detail").asText());
-      }
-      Outcome outcome =
-          backend.request(
-              call, assessment.command(key, round, firstVersion).setAwaitsSwitches(true));
       backend.catchUp();
-      if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED
-          && panel.firstIn(queries()).isEmpty()) {
-        return Optional.of(outcome.getDetail());
+      Optional<ObjectNode> earlier = backend.earlierReply(call, command);
+      if (earlier.isPresent()) {
+        return unlessAllRefused(earlier.get());
+      }
+      refusals.clear();
+      command.setTurnOverviewOn(assess(call, named, round, firstVersion, refusals));
+      Outcome outcome = backend.attempt(call, command);
+      if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
+        Problem.unlessDone(outcome);
+        backend.catchUp();
+        return onceConfirmed(call, command, refusals);
       }
     }
     throw new Problem(Problem.Kind.UNAVAILABLE, "other queries kept taking the room");
   }
 
-  private void cancel(Call call, StoredQuery query) {
-    Problem.unlessDone(backend.request(call, Command.newBuilder().setCancel(query.number())));
-    backend.catchUp();
+  /** A refusal stays out of the log, where it would use up the panel's key. */
+  private TurnOverviewOn.Builder assess(
+      Call call,
+      @Nullable String named,
+      int round,
+      long firstVersion,
+      Map<Panel, String> refusals) {
+    Assessment.requireDiskRoom(backend);
+    if (named != null && !hasList(named)) {
+      throw Problem.malformed("customers", "there is no prefix list of that name");
+    }
+    String customers = named == null ? DEFAULT_CUSTOMERS : named;
+    TurnOverviewOn.Builder on = TurnOverviewOn.newBuilder().addAllStanding(queries().overview());
+    Panel.CUSTOMERS
+        .standingIn(queries())
+        .filter(query -> named != null && !query.planned().uses(named))
+        .forEach(query -> on.addCancels(query.number()));
+    BatchDraft draft =
+        backend
+            .state()
+            .draft(call.token(), CommandSubmitter.TERMS, backend.fleet().clusterTimeMs());
+    Admission admission = backend.admissionWithFreshStats().forBatch(draft.catalog());
+    for (Panel panel : Panel.values()) {
+      boolean stays =
+          panel.standingIn(queries()).anyMatch(one -> !on.getCancelsList().contains(one.number()));
+      if (stays || (panel == Panel.CUSTOMERS && !hasList(customers))) {
+        continue;
+      }
+      Assessment assessment =
+          new Assessment(
+              backend,
+              () -> admission,
+              panel.request(customers),
+              OptionalLong.empty(),
+              draft.allowance(),
+              draft.catalog());
+      if (!assessment.fitsBudgetsAndQuota()) {
+        refusals.put(panel, assessment.explanation().path("detail").asText());
+        continue;
+      }
+      Outcome drafted =
+          draft.add(assessment.command(panel.nextKey(queries()), round, firstVersion).getSubmit());
+      if (drafted.getCode() == Outcome.Code.DONE) {
+        on.addSubmits(draft.command().getSubmitBatch().getSubmitsList().getLast());
+      } else {
+        refusals.put(panel, drafted.getDetail());
+      }
+    }
+    return on;
   }
 
-  private Reply view(Map<Panel, String> refusals) {
+  private Reply onceConfirmed(Call call, Command.Builder command, Map<Panel, String> refusals) {
+    Reply reply =
+        new Continued(
+            Work.GENERAL,
+            () -> unlessAllRefused(backend.firstReply(call, command, () -> view(refusals))));
+    return backend.onceSwitchesHave(
+        standing().stream().anyMatch(query -> Queries.needsLists(backend, query.number())),
+        () -> Optional.of(reply).filter(_ -> standing().stream().allMatch(this::isConfirmed)));
+  }
+
+  private static Reply unlessAllRefused(ObjectNode view) {
+    JsonNode panels = view.path("panels");
+    if (!panels.isEmpty() && panels.valueStream().allMatch(panel -> panel.has("refused"))) {
+      throw new Problem(Problem.Kind.DOES_NOT_FIT, panels.path(0).path("refused").asText());
+    }
+    return Reply.json(view);
+  }
+
+  public Reply turnOff(Call call) {
+    backend.requireUpgradeFromWire9();
+    backend.change(call, Command.newBuilder().setTurnOverviewOff(true));
+    ObjectNode json = Json.object();
+    json.putArray("panels");
+    return Reply.json(json);
+  }
+
+  private ObjectNode view(Map<Panel, String> refusals) {
     ObjectNode json = Json.object();
     ArrayNode panels = json.putArray("panels");
     for (Panel panel : Panel.values()) {
@@ -134,7 +175,7 @@ public final class Overview {
         panels.addObject().put("panel", panel.label()).put("refused", refusals.get(panel));
       }
     }
-    return Reply.json(json);
+    return json;
   }
 
   private List<StoredQuery> standing() {
