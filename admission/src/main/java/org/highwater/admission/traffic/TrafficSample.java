@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.list.LabelLookup;
 import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
@@ -160,12 +161,12 @@ public final class TrafficSample {
 
   private IntPredicate holds(ListCondition condition, Map<String, PrefixList> lists) {
     PrefixList list = requireNonNull(lists.get(condition.list()));
-    BitSet wanted = new BitSet();
+    LabelLookup lookup = list.lookup();
+    BitSet wanted = lookup.numbersMeantBy(condition.labels());
     if (condition.labels().isEmpty()) {
       wanted.set(1, 1 + list.labelCount());
     }
-    list.numbersOf(list.labelsMeantBy(condition.labels())).values().forEach(wanted::set);
-    LabelTable table = list.table();
+    LabelTable table = lookup.table();
     return row -> wanted.get(label(row, condition.field(), table));
   }
 

@@ -40,6 +40,11 @@ final class LimitColumn {
   /** As in {@code 10G}. */
   private static final Pattern SCALED = Pattern.compile("(?i)(.*[0-9])\\h*([kmgt])");
 
+  /** Words of a heading which say that such a number is no rate. */
+  private static final Pattern COUNTED =
+      Pattern.compile(
+          "(?i)bytes|packets|sources|destinations|hosts|addresses|ports|pairs|peers|count|distinct|scans");
+
   private static final Pattern LEADING_DIGITS = Pattern.compile("[0-9]([0-9.,'’\\h]*[0-9])?");
   private static final Pattern ONE_MARK = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
   private static final Pattern GROUPED =
@@ -91,7 +96,9 @@ final class LimitColumn {
     return hasOthers
         && !heading.equalsIgnoreCase("label")
         && (USUAL_HEADING.matcher(heading).find()
-            || entries.stream().anyMatch(row -> RATE.matcher(row.cell(column)).matches()));
+            || entries.stream()
+                .map(row -> row.cell(column))
+                .anyMatch(cell -> !cell.isEmpty() && RATE.matcher(cell).matches()));
   }
 
   /** What queries call it. */
@@ -157,8 +164,16 @@ final class LimitColumn {
     } else if (isBare) {
       return (text + " " + unit).strip();
     } else if (!unit.matches("(?i)" + UNIT)) {
-      boolean mayBeARate = unit.contains("sec") || !unitsIn(unit).isEmpty();
-      return mayBeARate ? text + " " + unit : text;
+      if (unit.contains("sec") || !unitsIn(unit).isEmpty()) {
+        return text + " " + unit;
+      } else if (!COUNTED.matcher(headings.cell(column)).find()) {
+        throw sheet.wrong(
+            row,
+            ("%s may be a rate, or an amount for a query's whole window. Write its unit, as in %s %sbps,"
+                    + " or head the column as in \"limit (bytes)\"")
+                .formatted(text, scaled.group(1), scaled.group(2)));
+      }
+      return text;
     }
     String unscaled = unit.replaceFirst("(?i)^[kmgt]", "");
     if (scaled.group(2).equalsIgnoreCase("k") && !unscaled.equals(unit)) {
@@ -175,7 +190,9 @@ final class LimitColumn {
   private String clearMarks(List<Row> entries) {
     List<String> numbers =
         entries.stream()
-            .map(row -> LEADING_DIGITS.matcher(row.cell(column)))
+            .map(row -> row.cell(column))
+            .filter(cell -> !cell.isEmpty())
+            .map(LEADING_DIGITS::matcher)
             .filter(Matcher::lookingAt)
             .map(Matcher::group)
             .toList();

@@ -10,8 +10,11 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.coordinator.sheet.Spreadsheet.Row;
+import org.highwater.core.list.PrefixList;
 
 /**
  * A {@link Spreadsheet} that gives things, such as prefixes, their names. The rows above the first
@@ -19,16 +22,21 @@ import org.highwater.coordinator.sheet.Spreadsheet.Row;
  */
 public final class NamesCsv {
   private static final Pattern THING_HEADING = Pattern.compile("(?i)prefix|id");
-  private static final Pattern NAME_HEADING = Pattern.compile("(?i)name|customer");
+  private static final Pattern NAME_HEADING = Pattern.compile("(?i)name|customer([ _-]?name)?");
+  private static final Pattern NOTE_HEADING =
+      Pattern.compile("(?i)(note|comment|remark|description)s?");
+  private static final Pattern NUMBER = Pattern.compile("[0-9][0-9.,'’ ]*+(?i:[kmgt]?)");
 
   /**
    * A cell that was meant as an address or a number, so that a mistake is not taken for a title.
    */
   private static final Pattern ATTEMPT =
-      Pattern.compile("[0-9]\\w*|\\S*(\\.\\w+\\.[0-9]|:\\p{XDigit}*:)\\S*");
+      Pattern.compile("[0-9]\\w*+|(?=\\S*+$)\\S*?(\\.\\w++\\.[0-9]|:\\p{XDigit}*+:)\\S*+");
 
   private static final Pattern ADDRESS =
       Pattern.compile("([0-9]+\\.){3}[0-9]|\\p{XDigit}*::|\\p{XDigit}{4}:\\p{XDigit}+:");
+
+  private static final int COLUMNS_NAMED = 8;
 
   private final Spreadsheet sheet;
   private final String what;
@@ -51,7 +59,7 @@ public final class NamesCsv {
     this.what = what;
     this.usualForm = usualForm;
     Predicate<String> isThing = cell -> usualForm.apply(cell).isPresent();
-    sheet = Spreadsheet.read(file, mostCells, isThing);
+    sheet = Spreadsheet.read(file, mostCells, isThing).withShortCells();
     List<Row> rows = sheet.rows();
     List<Row> above =
         rows.stream().takeWhile(row -> row.cells().stream().noneMatch(isThing)).toList();
@@ -68,6 +76,7 @@ public final class NamesCsv {
         chooseThings(columnsWhere(column -> isThing.test(entries.getFirst().cell(column))));
     above.stream().filter(row -> isMistypedEntry(row, above)).forEach(this::thingOf);
     sheet.refuseCommentsWith(isThing, thingColumn);
+    MaskColumn.refuseAnyIn(sheet, headings, entries, thingColumn);
     nameColumn = chooseNames();
   }
 
@@ -107,7 +116,8 @@ public final class NamesCsv {
   }
 
   /**
-   * The column headed "label"; or the next, if the things come first; or the only one that can be.
+   * The column headed "label"; or the one headed as names are; or the only one that can be. Without
+   * headings, it is the next after the things, if those come first.
    */
   private int chooseNames() {
     List<Integer> others =
@@ -124,14 +134,36 @@ public final class NamesCsv {
             .toList();
     if (filled.isEmpty()) {
       throw noName(entries.getFirst());
-    } else if (thingColumn == 0 && others.getFirst() == 1) {
-      return filled.getFirst();
+    } else if (named.size() == 1 && labelled.isEmpty()) {
+      return named.getFirst();
     }
-    if (named.size() != 1 && (filled.size() != 1 || thingColumn == 0)) {
+    boolean follows = thingColumn == 0 && others.getFirst() == 1;
+    List<Integer> rivals =
+        filled.stream().skip(1).filter(column -> !follows || couldHoldNames(column)).toList();
+    if (!rivals.isEmpty() || (thingColumn == 0 && !follows)) {
       throw sheet.wrong(
-          "several columns could hold the names; give that one the heading \"label\"");
+          "several columns could hold the names (%s); give the right one the heading \"label\""
+              .formatted(
+                  Stream.concat(Stream.of(filled.getFirst()), rivals.stream())
+                      .limit(COLUMNS_NAMED)
+                      .map(
+                          column ->
+                              headings.cell(column).isEmpty()
+                                  ? "column " + (column + 1)
+                                  : headings.cell(column))
+                      .collect(Collectors.joining(", "))));
     }
-    return (named.size() == 1 ? named : filled).getFirst();
+    return filled.getFirst();
+  }
+
+  /** Whether a later column has a heading, and is neither of notes nor of numbers. */
+  private boolean couldHoldNames(int column) {
+    String heading = headings.cell(column);
+    return !heading.isEmpty()
+        && !NOTE_HEADING.matcher(heading).matches()
+        && entries.stream()
+            .map(row -> row.cell(column))
+            .anyMatch(cell -> !cell.isEmpty() && !NUMBER.matcher(cell).matches());
   }
 
   private String thingOf(Row row) {
@@ -166,6 +198,11 @@ public final class NamesCsv {
       String name = row.cell(nameColumn);
       if (name.isEmpty()) {
         throw noName(row);
+      } else if (!PrefixList.isLabel(name)) {
+        throw sheet.wrong(
+            row,
+            "the name of %s must have 1 to %d bytes, and no control characters"
+                .formatted(thing, PrefixList.MAX_LABEL_BYTES));
       }
       String other = names.put(thing, name);
       if (other != null && !other.equals(name)) {
@@ -198,6 +235,15 @@ public final class NamesCsv {
           throw notLimits;
         }
         skipped.accept("Column " + (column + 1) + " is left out (" + notLimits.problem() + ").");
+      }
+      if (limits.size() > PrefixList.MAX_COLUMNS
+          || limits.values().stream().mapToInt(Map::size).sum() > PrefixList.MAX_VALUES) {
+        throw sheet.wrong(
+            String.format(
+                Locale.ROOT,
+                "a list may have %d columns of thresholds, with %,d values in all: delete those that are not needed",
+                PrefixList.MAX_COLUMNS,
+                PrefixList.MAX_VALUES));
       }
     }
     return limits;

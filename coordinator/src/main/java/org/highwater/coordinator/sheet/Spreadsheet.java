@@ -38,6 +38,15 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
 
   private static final int MAX_CELL_CHARS = 8_192;
 
+  /** Each is read by a parser of its own. */
+  private static final int MAX_COMMENTS = 100_000;
+
+  /**
+   * Twice the longest name. A longer cell is not normalized, which can take the square of its
+   * length, and {@link #withShortCells} keeps patterns from it for the same reason.
+   */
+  private static final int SHORT_CHARS = 256;
+
   /**
    * Cells have no spaces around them, and the last is not empty.
    *
@@ -66,6 +75,10 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
     String mistake = null;
     List<String> separators = isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t");
     String marks = String.join("", separators);
+    if (marks.equals("#") || marks.equals("\"") || Character.isSurrogate(marks.charAt(0))) {
+      throw malformed(
+          file, "line 1: " + marks + " cannot separate cells; use a comma or a semicolon");
+    }
     if (table.lines().count() + table.chars().filter(each -> marks.indexOf(each) >= 0).count()
         > mostCells) {
       throw malformed(
@@ -78,8 +91,7 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
     for (String separator : separators) {
       try {
         readings.add(
-            new Spreadsheet(
-                file, separator, parse(table, separator), commentsIn(table, separator)));
+            new Spreadsheet(file, separator, parse(table, separator, ROWS_JUDGED), List.of()));
       } catch (UncheckedIOException e) {
         // Quotes are out of place with any separator but the right one.
         mistake = mistake == null ? requireNonNull(e.getCause()).getMessage() : mistake;
@@ -93,8 +105,40 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
     if (mistake != null && best.filter(one -> one.splitRowsWith(isKey) > 0).isEmpty()) {
       throw malformed(file, mistake);
     }
-    best.orElseThrow().rows().forEach(best.orElseThrow()::refuseIfTooLarge);
-    return best.orElseThrow();
+    String separator = best.orElseThrow().separator();
+    if (table.lines().filter(line -> line.startsWith("#")).count() > MAX_COMMENTS) {
+      throw malformed(file, "over " + MAX_COMMENTS + " of its lines begin with #");
+    }
+    try {
+      Spreadsheet whole =
+          new Spreadsheet(
+              file,
+              separator,
+              parse(table, separator, Integer.MAX_VALUE),
+              commentsIn(table, separator));
+      whole.rows().forEach(whole::refuseIfTooLarge);
+      return whole;
+    } catch (UncheckedIOException e) {
+      throw malformed(file, String.valueOf(requireNonNull(e.getCause()).getMessage()));
+    }
+  }
+
+  /** With every cell that is too long for a name or a number cut off. It is then still too long. */
+  Spreadsheet withShortCells() {
+    return new Spreadsheet(
+        file, separator, rows.stream().map(Spreadsheet::shortened).toList(), comments);
+  }
+
+  private static Row shortened(Row row) {
+    if (row.cells().stream().allMatch(cell -> cell.length() <= SHORT_CHARS)) {
+      return row;
+    }
+    return new Row(
+        row.line(),
+        row.cells().stream()
+            .map(cell -> cell.length() <= SHORT_CHARS ? cell : cell.substring(0, SHORT_CHARS) + "…")
+            .toList(),
+        row.width());
   }
 
   private void refuseIfTooLarge(Row row) {
@@ -126,13 +170,12 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
 
   private long splitRowsWith(Predicate<String> cell) {
     return rows.stream()
-        .limit(ROWS_JUDGED)
         .map(Row::cells)
         .filter(cells -> cells.size() > 1 && cells.stream().anyMatch(cell))
         .count();
   }
 
-  private static List<Row> parse(String text, String separator) {
+  private static List<Row> parse(String text, String separator, int mostRows) {
     CSVFormat format =
         CSVFormat.RFC4180
             .builder()
@@ -151,7 +194,10 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
                 .toList()
                 .reversed();
         if (!cells.isEmpty()) {
-          rows.add(new Row(parser.getCurrentLineNumber(), cells, record.size()));
+          rows.add(new Row(parser.getCurrentLineNumber(), List.copyOf(cells), record.size()));
+        }
+        if (rows.size() == mostRows) {
+          break;
         }
       }
     } catch (IOException e) {
@@ -166,7 +212,7 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
     for (int at = 0; at < lines.size(); at++) {
       if (lines.get(at).startsWith("#")) {
         try {
-          for (Row row : parse(" " + lines.get(at), separator)) {
+          for (Row row : parse(" " + lines.get(at), separator, 1)) {
             comments.add(new Row(at + 1L, row.cells(), row.width()));
           }
         } catch (UncheckedIOException prose) {
@@ -179,6 +225,9 @@ public record Spreadsheet(String file, String separator, List<Row> rows, List<Ro
 
   /** Two cells that look alike must be equal, or a customer would be split in two. */
   private static String visibleText(String cell) {
+    if (cell.isEmpty() || cell.strip().length() > SHORT_CHARS) {
+      return cell.strip();
+    }
     return FORMULA_GUARD.matcher(VisibleText.of(cell)).replaceFirst("");
   }
 

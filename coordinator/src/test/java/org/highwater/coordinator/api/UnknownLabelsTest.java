@@ -3,6 +3,7 @@ package org.highwater.coordinator.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,19 @@ class UnknownLabelsTest extends TwoNodes {
   private static final String QUERY =
       """
       {"text": "SELECT dst_ip/24 WHERE dst_ip@customers = 'globex' HAVING bytes > 5% WITHIN 20%"}""";
+
+  @Test
+  void aListWhoseLabelsAllLookAlikeIsRefused() {
+    ObjectNode body = Node.JSON.createObjectNode();
+    for (int at = 0; at < 17; at++) {
+      body.withObjectProperty("entries").put("10.0.0." + at, "acme" + "\u200b".repeat(at));
+    }
+
+    Node.Response reply = a.send(Node.ADMIN, "PUT", "/v1/lists/alike", body.toString());
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.text("detail")).contains("look like \"acme\"");
+  }
 
   @Test
   void aLabelThatItsListLacksIsWarnedOfUntilTheListHasIt() {

@@ -207,6 +207,44 @@ class NamesCsvTest {
         .hasMessageContaining("line 2: " + message);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Customer,Network,Mask,limit~Acme,203.0.112.0,22,4 Gbps | line 2: 203.0.112.0 may be one address, or a network whose extent is the 22 in column 3
+          Network,Netmask,Customer~203.0.112.0,255.255.252.0,Acme | the 255.255.252.0 in column 2
+          From,To,Customer~203.0.112.0,203.0.115.255,Acme         | the 203.0.115.255 in column 2
+          Netz,Länge,Kunde~2001:db8::,32,Acme                     | the 32 in column 2
+          203.0.112.0,22,Acme~198.51.100.7,32,Globex              | the 22 in column 2
+          203.0.112.0,/22,Acme                                    | the /22 in column 2
+          Prefix,Status,VRF,Tenant~10.0.0.0/8,Active,,Acme        | several columns could hold the names (Status, Tenant)
+          Prefix,Name,Customer~10.0.0.0/8,core,Acme               | several columns could hold the names (Name, Customer)
+          prefix,customer,limit~10.0.0.0/8,a,5G                   | line 2: 5G may be a rate, or an amount
+          prefix,customer,Limit (in)~10.0.0.0/8,a,100M            | line 2: 100M may be a rate, or an amount
+          sep=#~10.0.0.0/8#a                                      | # cannot separate cells
+          sep="~10.0.0.0/8"a                                      | " cannot separate cells
+          """)
+  void aFileWithTwoReadingsIsRefusedWithBoth(String lines, String message) {
+    assertThatThrownBy(() -> open(lines.replace('~', '\n')).limits(note -> {}))
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Prefix,VLAN,Customer~10.0.0.1,100,Acme",
+        "Prefix,Mask,Customer~10.0.0.1/32,32,Acme",
+        "host,owner,burst,notes~10.0.0.1,Acme,5,call first",
+        "10.0.0.1,Acme,call first",
+        "prefix,customer,limit (bytes)~10.0.0.1,Acme,5G"
+      })
+  void aFileWithOneReadingIsTaken(String lines) throws IOException {
+    NamesCsv csv = open(lines.replace('~', '\n'));
+    csv.limits(note -> {});
+    assertThat(csv.names(1)).containsExactly(entry("10.0.0.1/32", "Acme"));
+  }
+
   private Map<String, Map<String, String>> limits(String heading, String ofA, String ofB)
       throws IOException {
     return open("prefix,label,%s\n::1,a,%s\n::2,b,%s\n".formatted(heading, ofA, ofB))

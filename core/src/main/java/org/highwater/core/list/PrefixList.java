@@ -60,6 +60,9 @@ public final class PrefixList {
   /** Chosen by judgement. */
   public static final int MAX_COLUMNS = 16;
 
+  /** In all columns together. It bounds the memory of reading a request to some 50 MB more. */
+  public static final int MAX_VALUES = 4 * MAX_PREFIXES;
+
   /** In UTF-8. */
   public static final int MAX_LABEL_BYTES = 128;
 
@@ -93,6 +96,8 @@ public final class PrefixList {
 
   /** Labels can be a hundred times its size, and a version is kept for a minute after its end. */
   private WeakReference<List<String>> labels = new WeakReference<>(null);
+
+  private SoftReference<LabelLookup> lookup = new SoftReference<>(null);
 
   private volatile long @Nullable [] labelDigests;
 
@@ -401,6 +406,16 @@ public final class PrefixList {
       forEachPrefix(builder::add);
       built = builder.build();
       table = new WeakReference<>(built);
+    }
+    return built;
+  }
+
+  /** Built at the first call, and kept while memory is not short. */
+  public synchronized LabelLookup lookup() {
+    LabelLookup built = lookup.get();
+    if (built == null) {
+      built = new LabelLookup(this);
+      lookup = new SoftReference<>(built);
     }
     return built;
   }

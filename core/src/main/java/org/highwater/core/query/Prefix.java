@@ -6,7 +6,7 @@ import java.util.Comparator;
  * An address prefix with its host bits clear. An IPv6 address is {@code high:low}; an IPv4 address
  * is the low 32 bits of {@code low}.
  */
-public record Prefix(boolean v6, long high, long low, int length) {
+public record Prefix(boolean v6, long high, long low, int length) implements Comparable<Prefix> {
   /** IPv4 first. A prefix comes just before those that it contains. */
   public static final Comparator<Prefix> WIDEST_FIRST_BY_ADDRESS = Prefix::compare;
 
@@ -89,5 +89,11 @@ public record Prefix(boolean v6, long high, long low, int length) {
   @Override
   public String toString() {
     return addressText() + "/" + length;
+  }
+
+  /** As {@link #WIDEST_FIRST_BY_ADDRESS}. It also keeps hash maps quick when hashes are equal. */
+  @Override
+  public int compareTo(Prefix other) {
+    return WIDEST_FIRST_BY_ADDRESS.compare(this, other);
   }
 }

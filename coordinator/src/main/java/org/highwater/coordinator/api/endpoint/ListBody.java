@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.highwater.coordinator.api.call.Call;
-import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.sheet.BadFileException;
@@ -24,6 +24,7 @@ import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.ColumnValues;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.list.VisibleText;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Prefix;
 import org.highwater.language.QueryText;
@@ -38,19 +39,34 @@ import org.highwater.language.QueryText;
 record ListBody(PrefixList content, List<String> unknownLabels, List<String> notes) {
   private static final int UNKNOWN_LABELS_SHOWN = 20;
 
-  /** In all columns together. It bounds the memory of reading a request to some 50 MB more. */
-  private static final int MAX_VALUES = 4 * PrefixList.MAX_PREFIXES;
+  /** A filter's label means all that look like it, and is priced as one. Chosen by judgement. */
+  private static final int MAX_LOOKALIKES = 16;
 
   /** Of a spreadsheet: the most prefixes, in ten columns. Reading them takes some 100 MB. */
   private static final int MAX_CELLS = 11 * PrefixList.MAX_PREFIXES;
 
   static ListBody parse(Call call) {
     if (!String.valueOf(call.headers().get("Content-Type")).matches("(?i)text/csv *(;.*)?")) {
-      return parseJson(call, List.of());
+      return parseJson(call);
     }
     try {
       ListSheet sheet = ListSheet.read(TextFile.decode("file", call.body()), MAX_CELLS);
-      return parseJson(call.withBody(Json.bytes(sheet.json())), sheet.notes());
+      Map<Prefix, String> entries = new TreeMap<>();
+      sheet
+          .entries()
+          .forEach((text, label) -> entries.put(Prefixes.parse(text).orElseThrow(), label));
+      Map<String, Map<String, ColumnValue>> columns = new TreeMap<>();
+      sheet
+          .columns()
+          .forEach(
+              (name, texts) -> {
+                Map<String, ColumnValue> values = new HashMap<>();
+                texts.forEach(
+                    (label, text) ->
+                        values.put(label, QueryText.parseColumnValue(text).orElseThrow()));
+                columns.put(name, values);
+              });
+      return of(entries, columns, sheet.notes());
     } catch (BadFileException e) {
       throw Problem.malformed("file", e.problem());
     }
@@ -63,7 +79,7 @@ record ListBody(PrefixList content, List<String> unknownLabels, List<String> not
     return reply;
   }
 
-  private static ListBody parseJson(Call call, List<String> notes) {
+  private static ListBody parseJson(Call call) {
     List<Map<Prefix, String>> read = new ArrayList<>();
     Map<String, Map<String, ColumnValue>> columns = new TreeMap<>();
     LargeBody.read(
@@ -79,9 +95,26 @@ record ListBody(PrefixList content, List<String> unknownLabels, List<String> not
     if (read.isEmpty()) {
       throw notAnObject();
     }
-    Set<String> labels = columns.isEmpty() ? Set.of() : new HashSet<>(read.get(0).values());
+    return of(read.get(0), columns, List.of());
+  }
+
+  private static ListBody of(
+      Map<Prefix, String> entries,
+      Map<String, Map<String, ColumnValue>> columns,
+      List<String> notes) {
+    Set<String> labels = new HashSet<>(entries.values());
+    Map<String, Integer> alike = new HashMap<>();
+    for (String label : labels) {
+      String visible = VisibleText.of(label);
+      if (alike.merge(visible, 1, Integer::sum) > MAX_LOOKALIKES) {
+        throw Problem.malformed(
+            "entries",
+            "has over %d labels that all look like \"%s\", and differ only in characters that cannot be seen"
+                .formatted(MAX_LOOKALIKES, visible));
+      }
+    }
     return new ListBody(
-        PrefixList.of(read.get(0), columns),
+        PrefixList.of(entries, columns),
         columns.values().stream()
             .flatMap(column -> column.keySet().stream())
             .filter(label -> !labels.contains(label))
@@ -97,7 +130,7 @@ record ListBody(PrefixList content, List<String> unknownLabels, List<String> not
       throw Problem.malformed(
           "columns", "must be an object such as {\"limit\": {\"acme\": \"2 Gbps\"}}");
     }
-    int room = MAX_VALUES;
+    int room = PrefixList.MAX_VALUES;
     for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
       if (!name.matches(ListColumn.NAME)) {
         throw malformed(
@@ -127,7 +160,8 @@ record ListBody(PrefixList content, List<String> unknownLabels, List<String> not
         throw malformed(path, label, "cannot be a label");
       }
       if (values.size() == room) {
-        throw Problem.malformed("columns", "have too many values, and may have " + MAX_VALUES);
+        throw Problem.malformed(
+            "columns", "have too many values, and may have " + PrefixList.MAX_VALUES);
       }
       if (json.nextToken() != JsonToken.VALUE_NULL) {
         values.put(

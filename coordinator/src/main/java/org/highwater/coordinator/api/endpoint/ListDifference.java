@@ -35,7 +35,7 @@ final class ListDifference {
             difference.compare(prefix, label, null);
           }
         });
-    Map<List<String>, ColumnValue> values = valuesOf(before);
+    Map<String, ColumnValue> values = valuesOf(before);
     valuesOf(next)
         .forEach((cell, value) -> values.merge(cell, value, (a, b) -> a.equals(b) ? null : b));
     next.columnNames().forEach(difference.json.putArray("column_names")::add);
@@ -60,14 +60,17 @@ final class ListDifference {
     }
   }
 
-  /** By column and label. */
-  private static Map<List<String>, ColumnValue> valuesOf(PrefixList list) {
-    Map<List<String>, ColumnValue> values = new HashMap<>();
+  /**
+   * By column and label. Keys that can be compared stay quick to find even if their hashes are
+   * equal.
+   */
+  private static Map<String, ColumnValue> valuesOf(PrefixList list) {
+    Map<String, ColumnValue> values = new HashMap<>();
     List<String> labels = list.labels();
     for (String name : list.columnNames()) {
       var column = list.column(name).orElseThrow();
       for (int row = 0; row < labels.size(); row++) {
-        List<String> cell = List.of(name, labels.get(row));
+        String cell = name + " " + labels.get(row);
         column.of(row + 1).ifPresent(value -> values.put(cell, value));
       }
     }

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.api.query;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
@@ -31,10 +30,9 @@ final class UnknownLabels {
   }
 
   private static Stream<String> warningsFor(ListCondition condition, PrefixList list) {
-    Set<String> meant = list.labelsMeantBy(condition.labels());
-    Set<String> known = list.numbersOf(meant).keySet();
-    return meant.stream()
-        .filter(label -> !known.contains(label))
+    return condition.labels().stream()
+        .filter(label -> list.lookup().numbersMeantBy(List.of(label)).isEmpty())
+        .distinct()
         .sorted()
         .limit(MAX_WARNINGS)
         .map(
