@@ -9,6 +9,21 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [PF-3003](PF-3003-a-retry-got-another-reply.md). A retry of a saved change got another reply
 - [Y-3201](Y-3201-a-distinct-counts-peak-was-its-lowest.md). A distinct count's peak was its lowest value while its window filled
 - [K-3019](K-3019-an-odd-message-ended-a-coordinator.md). One odd message from a peer ended a coordinator
+- [H-3801](H-3801-one-csv-file-ended-a-coordinator.md). One CSV file ended each coordinator that got it
+- [H-3804](H-3804-long-headings-blocked-all-imports.md). A file of 2 MB blocked everybody's imports
+- [H-3805](H-3805-an-odd-separator-got-500.md). A file that named `#` or a quote as its separator got 500
+- [H-3802](H-3802-queries-by-customer-stalled-admission.md). Queries by customer on a full list stalled admission for everybody
+- [H-3803](H-3803-labels-that-looked-alike-stalled-admission.md). One operator's list kept all others from submitting
+- [U-3004](U-3004-a-column-of-masks-gave-single-hosts.md). A list with a column of masks was saved as single hosts
+- [U-3005](U-3005-the-second-column-became-the-label.md). The second column became the label, even beside one headed `Customer`
+- [U-3012](U-3012-a-limit-of-5g-was-read-as-bytes.md). A limit of `5G` was silently read as bytes
+- [O-3601](O-3601-restore-history-dropped-steps.md). `restore-history` succeeded, and dropped much of the history
+- [O-3602](O-3602-a-backup-destroyed-the-only-history.md). A backup after a restore destroyed the only copy of the series
+- [O-3603](O-3603-restore-history-ignored-a-newer-file.md). `restore-history` silently ignored a newer file
+- [Y-3203](Y-3203-one-large-step-stopped-every-series.md). One large step stopped every series, silently
+- [Y-3204](Y-3204-series-outgrew-their-budget.md). Series outgrew `history_megabytes`
+- [Y-3202](Y-3202-edits-cost-a-step-its-keys.md). Edits, even renames, cost a step its keys and its promised accuracy
+- [L-3703](L-3703-a-bad-bit-stopped-every-series.md). One bad bit in the leader's store stopped every series
 
 ## The log and its recovery
 

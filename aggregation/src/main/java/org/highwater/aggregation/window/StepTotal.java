@@ -15,6 +15,7 @@ import org.highwater.wire.message.StepPart;
 /**
  * Adds up the panes of one step of a kept query, or the shorter steps in it. Each version of the
  * query has a {@link VersionTotal} of its own, since a bound depends on the filter and on delta.
+ * Versions that differ only in their names share one.
  */
 public final class StepTotal {
   private final IntFunction<PlannedQuery> versions;
@@ -38,8 +39,12 @@ public final class StepTotal {
   }
 
   private void add(StepPart part) {
-    byVersion
-        .computeIfAbsent(part.getQueryVersion(), number -> new VersionTotal(versions.apply(number)))
+    PlannedQuery version = versions.apply(part.getQueryVersion());
+    byVersion.values().stream()
+        .filter(total -> total.isBoundAs(version))
+        .findFirst()
+        .orElseGet(
+            () -> byVersion.computeIfAbsent(part.getQueryVersion(), _ -> new VersionTotal(version)))
         .add(part);
   }
 
@@ -51,7 +56,31 @@ public final class StepTotal {
   /** Drops the smallest keys beyond so many, as far as the series' promised accuracy allows. */
   public void trimTo(int keys) {
     int parts = Math.max(1, byVersion.size());
-    byVersion.values().forEach(each -> each.trim(keys / parts, HistoryCost.MAX_KEYS / parts));
+    byVersion.values().forEach(each -> each.trim(keys / parts, HistoryCost.MAX_KEYS));
+    // Versions mostly hold the same keys, so the limit is on the different ones.
+    for (long different = differentKeys();
+        different > HistoryCost.MAX_KEYS;
+        different = differentKeys()) {
+      shrinkTo((double) HistoryCost.MAX_KEYS / different);
+    }
+  }
+
+  private long differentKeys() {
+    return byVersion.values().stream().flatMap(each -> each.keyTexts().stream()).distinct().count();
+  }
+
+  /**
+   * Keeps at most this part of the keys, whatever that does to the accuracy. The bounds stay true.
+   *
+   * @param part below 1
+   * @return whether it had any key to drop
+   */
+  public boolean shrinkTo(double part) {
+    boolean hadKeys = byVersion.values().stream().anyMatch(each -> !each.keyTexts().isEmpty());
+    for (VersionTotal each : byVersion.values()) {
+      each.dropBeyond((int) (part * each.keyTexts().size()));
+    }
+    return hadKeys;
   }
 
   /** All that a longer step needs of this one. */

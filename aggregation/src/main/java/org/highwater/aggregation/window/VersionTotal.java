@@ -107,10 +107,32 @@ final class VersionTotal {
         Math.max(
             riseToKeep(most, rising), Math.min(Math.max(0, allowed), riseToKeep(room, rising)));
     if (rise > 0) {
-      keys.values().removeIf(key -> key.getExcess() <= rise);
-      keys.replaceAll((_, key) -> key.toBuilder().setExcess(key.getExcess() - rise).build());
-      floor = sum(floor, rise);
+      raiseFloor(rise);
     }
+  }
+
+  /** Drops all but the largest so many keys, or fewer if some are tied. */
+  void dropBeyond(int most) {
+    if (keys.size() > most) {
+      long[] rising = keys.values().stream().mapToLong(PaneKey::getExcess).sorted().toArray();
+      raiseFloor(Math.max(0, riseToKeep(most, rising)));
+    }
+  }
+
+  private void raiseFloor(long rise) {
+    keys.values().removeIf(key -> key.getExcess() <= rise);
+    keys.replaceAll((_, key) -> key.toBuilder().setExcess(key.getExcess() - rise).build());
+    floor = sum(floor, rise);
+  }
+
+  Set<String> keyTexts() {
+    return keys.keySet();
+  }
+
+  /** Whether that version's epochs have the same bound as this one's, and so may be added to it. */
+  boolean isBoundAs(PlannedQuery other) {
+    return other.query().withName("").equals(planned.query().withName(""))
+        && other.measurement().equals(planned.measurement());
   }
 
   private static long riseToKeep(int count, long[] rising) {

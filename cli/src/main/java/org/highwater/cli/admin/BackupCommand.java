@@ -22,6 +22,7 @@ import org.highwater.client.Request;
 import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.identity.Authority;
 import org.highwater.wire.disk.DurableFiles;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,14 +52,30 @@ public final class BackupCommand {
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
       Reply backup = client.send(Request.get("/v1/backup")).orThrow();
-      DurableFiles.writePrivate(file, backup.body());
       long queries = backup.json().path("queries").asLong();
       HistoryFile history = HistoryFile.beside(file);
-      HistoryFile.Saved saved = history.save(client);
+      HistoryFile draft = history.draft();
+      HistoryFile.Saved saved;
+      try {
+        saved = draft.save(client);
+        if ((saved.lacking() > 0 && Files.exists(history.path()))
+            || history.hasMoreThan(draft, backup.json().path("taken_at_ms").asLong())) {
+          Path aside = file.resolveSibling(file.getFileName() + ".incomplete");
+          putInPlace(aside, backup, draft, saved);
+          throw new CommandException(
+              ExitCodes.ATTENTION,
+              ("%s may hold steps that this cluster lacks, so it and %s are left as they were, and this backup is in %s."
+                      + " Load them with 'highwater backup restore-history %2$s', or move the old files away")
+                  .formatted(history.path(), file, aside));
+        }
+        putInPlace(file, backup, draft, saved);
+      } finally {
+        Files.deleteIfExists(draft.path());
+      }
       if (saved.lacking() > 0) {
         throw new CommandException(
             ExitCodes.UNAVAILABLE,
-            "%s is saved, but lacks %s that no coordinator in reach had"
+            "%s is saved, but lacks at least %s: see 'highwater status'"
                 .formatted(history.path(), Figures.count(saved.lacking(), "step", "steps")));
       }
       output.done(
@@ -76,6 +93,18 @@ public final class BackupCommand {
           Column.text("FILE", "file"),
           Column.number("QUERIES", "queries"));
       return 0;
+    }
+
+    /** The history goes first, so that after a crash it has all that the backup beside it names. */
+    private static void putInPlace(
+        Path target, Reply backup, HistoryFile draft, HistoryFile.Saved saved) throws IOException {
+      Path history = HistoryFile.beside(target).path();
+      if (saved.series() == 0) {
+        Files.deleteIfExists(history);
+      } else {
+        DurableFiles.move(draft.path(), history);
+      }
+      DurableFiles.writePrivate(target, backup.body());
     }
   }
 
@@ -106,9 +135,15 @@ public final class BackupCommand {
           Column.number("QUERIES", "queries"),
           Column.number("FIRST EPOCH", "first_epoch"));
       HistoryFile history = HistoryFile.beside(file);
+      long awaited = reply.path("series").asLong();
       if (Files.exists(history.path())) {
         output.note("Restoring its series. If this stops, run 'backup restore-history'.");
-        output.note("Restored " + history.restore(client) + " series.");
+        HistoryFile.Restored restored = history.restore(client);
+        output.note("Restored " + restored.series() + " series.");
+        awaited = restored.awaited();
+      }
+      if (awaited > 0) {
+        throw new CommandException(ExitCodes.ATTENTION, stillAwaits(awaited));
       }
       return 0;
     }
@@ -128,15 +163,34 @@ public final class BackupCommand {
       name = "restore-history",
       description = "Load a backup's series, after an offline restore or to replace lost steps.")
   static final class RestoreHistory extends RemoteCommand {
-    @Parameters(paramLabel = "FILE", description = "The backup that FILE.history belongs to.")
-    Path file;
+    @Parameters(
+        paramLabel = "FILE",
+        arity = "0..1",
+        description = "The backup that FILE.history belongs to.")
+    @Nullable Path file;
+
+    @Option(
+        names = "--give-up",
+        description = "In place of FILE, if its history is lost: stop waiting for those points.")
+    boolean givesUp;
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      long series = HistoryFile.beside(file).restore(client);
+      if (givesUp == (file != null)) {
+        throw new CommandException(ExitCodes.MALFORMED, "give either FILE or --give-up");
+      } else if (file == null) {
+        output.done(
+            "No series is awaited any longer.",
+            client.call(Request.post(HistoryFile.RESTORE, object().put("give_up", true))));
+        return 0;
+      }
+      HistoryFile.Restored restored = HistoryFile.beside(file).restore(client);
+      if (restored.awaited() > 0) {
+        output.note("This file is not enough: " + stillAwaits(restored.awaited()) + ".");
+      }
       output.done(
-          "Restored " + series + " series.",
-          object().put("series", series),
+          "Restored " + restored.series() + " series.",
+          object().put("series", restored.series()).put("awaited", restored.awaited()),
           Column.number("SERIES", "series"));
       return 0;
     }
@@ -179,5 +233,11 @@ public final class BackupCommand {
       DurableFiles.writePrivate(copy, open.toString().getBytes(UTF_8));
       return 0;
     }
+  }
+
+  private static String stillAwaits(long series) {
+    return ("the cluster still awaits points of %d series. Run 'highwater backup restore-history FILE' with the"
+            + " backup that was restored, or with --give-up if its FILE.history is lost")
+        .formatted(series);
   }
 }

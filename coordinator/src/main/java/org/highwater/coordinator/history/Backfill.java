@@ -160,10 +160,19 @@ public final class Backfill {
     return true;
   }
 
-  /** The reply to another coordinator, which asks for steps of one file. Reads the disk. */
+  /**
+   * The reply to another coordinator, which asks for steps of one file, or whether any steps are
+   * written. Reads the disk.
+   */
   public byte[] answer(byte[] request) {
     try {
-      List<StoredStep> wanted = HistoryPage.parseFrom(request).getStepsList();
+      HistoryPage asked = HistoryPage.parseFrom(request);
+      List<StoredStep> wanted = asked.getStepsList();
+      if (asked.getPurpose() == HistoryPage.Purpose.WRITTEN) {
+        return files.hasWritten(wanted.stream().map(StoredStep::getId).toList())
+            ? asked.toBuilder().clearSteps().build().toByteArray()
+            : new byte[0];
+      }
       Map<Long, ByteString> present = files.read(StepFiles.fileOf(wanted.getFirst().getId()));
       HistoryPage.Builder reply = HistoryPage.newBuilder();
       int bytes = 0;

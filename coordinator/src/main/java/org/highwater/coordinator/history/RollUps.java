@@ -2,7 +2,9 @@ package org.highwater.coordinator.history;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.window.StepTotal;
 import org.highwater.core.history.HistoryCost;
@@ -10,6 +12,8 @@ import org.highwater.core.history.Resolution;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.StepCodec;
+import org.highwater.state.history.StepFiles;
+import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.RollUp;
@@ -29,28 +33,51 @@ public final class RollUps {
 
   private static final int ZSTD_LEVEL = 1;
 
+  /** Keys differ in size, so a step is cut a little further than its size asks. Chosen by hand. */
+  private static final double SHRINK_MARGIN = 0.95;
+
   private final HistoryState history;
   private final PaneTable panes;
   private final StoredQuery stored;
   private final PlannedQuery query;
 
-  private RollUps(ClusterState state, StoredQuery stored) {
+  private final HistoryBudget budget;
+
+  private RollUps(ClusterState state, StoredQuery stored, HistoryBudget budget) {
+    this.budget = budget;
     history = state.history();
     panes = state.answers().panes;
     this.stored = stored;
     query = stored.planned();
   }
 
+  /** As the next method, without a budget. The first series' failure is thrown. */
+  public static Optional<Command.Builder> due(ClusterState state, LongSupplier runIds) {
+    return due(
+        state,
+        runIds,
+        new HistoryBudget(Long.MAX_VALUE / 2, state, Map.of()),
+        (_, failure) -> {
+          throw failure;
+        });
+  }
+
   /**
    * The next minute of some series whose next minute is finished; empty if there is none.
    *
    * @param runIds gives a number that no other cluster will have drawn
+   * @param failed is told of each query whose minute cannot be made. That holds up no other
    */
-  public static Optional<Command.Builder> due(ClusterState state, LongSupplier runIds) {
+  public static Optional<Command.Builder> due(
+      ClusterState state,
+      LongSupplier runIds,
+      HistoryBudget budget,
+      BiConsumer<Long, RuntimeException> failed) {
     if (state.awaitsBegin() || state.isSealed() || state.unwrittenSteps().hasBacklog()) {
       return Optional.empty();
     }
-    long finalized = state.answers().finalizedBelowEpoch();
+    AnswerState answers = state.answers();
+    long finalized = answers.finalizedBelowEpoch();
     RollUp.Builder rolled = RollUp.newBuilder();
     int bytes = 0;
     for (StoredQuery stored : state.queries().all()) {
@@ -59,12 +86,19 @@ public final class RollUps {
       if (bytes < FULL_BYTES
           && state.history().isRolling(query)
           && state.history().nextMinute(query) < open) {
-        RolledMinute minute = new RollUps(state, stored).next(open, runIds);
-        rolled.addMinutes(minute);
-        bytes += minute.getSerializedSize();
+        try {
+          RolledMinute minute = new RollUps(state, stored, budget).next(open, runIds);
+          rolled.addMinutes(minute);
+          bytes += minute.getSerializedSize();
+        } catch (RuntimeException e) {
+          failed.accept(stored.number(), e);
+        }
       }
     }
-    return bytes == 0 ? Optional.empty() : Optional.of(Command.newBuilder().setRollUp(rolled));
+    // A store that was loaded anew meanwhile may have lacked some of the panes.
+    return bytes == 0 || answers.isReplaced()
+        ? Optional.empty()
+        : Optional.of(Command.newBuilder().setRollUp(rolled));
   }
 
   private RolledMinute next(long openMinute, LongSupplier runIds) {
@@ -92,23 +126,38 @@ public final class RollUps {
                         .build());
     rolled.setRun(run).setNextMinute(minute + 1);
     for (Resolution resolution = Resolution.MINUTE; ; ) {
-      total.trimTo(HistoryCost.keysFor(query.query(), stored.newest().cost().historyBytes()));
-      long startMs = resolution.startOf(minute) * Resolution.MS_A_MINUTE;
-      RolledMinute.Step.Builder step =
-          RolledMinute.Step.newBuilder().setContent(StepCodec.write(total.points(startMs)));
       Resolution coarser = resolution.coarser().orElse(null);
-      if (coarser == null) {
-        return rolled.addSteps(step).build();
+      boolean isPooled = coarser != null && (minute + 1) % coarser.minutes() != 0;
+      rolled.addSteps(stepOf(total, resolution.startOf(minute), isPooled));
+      if (coarser == null || isPooled) {
+        return rolled.build();
       }
       byte[] pooled = total.pooled();
-      if ((minute + 1) % coarser.minutes() != 0) {
-        step.setPooled(ByteString.copyFrom(Zstd.compress(pooled, ZSTD_LEVEL)));
-        return rolled.addSteps(step).build();
-      }
-      rolled.addSteps(step);
       total = ofSteps(resolution, Math.max(run.getFirstMinute(), coarser.startOf(minute)), minute);
       total.addStep(pooled);
       resolution = coarser;
+    }
+  }
+
+  /** Drops the total's smallest keys until its step fits both the log and the disk. */
+  private RolledMinute.Step stepOf(StepTotal total, long startMinute, boolean isPooled) {
+    total.trimTo(HistoryCost.keysFor(query.query(), stored.newest().cost().historyBytes()));
+    long roomBytes =
+        Math.max(1, Math.min(HistoryCost.MAX_STEP_BYTES, budget.roomForAStepOf(stored)));
+    while (true) {
+      ByteString content = StepCodec.write(total.points(startMinute * Resolution.MS_A_MINUTE));
+      ByteString pooled =
+          isPooled
+              ? ByteString.copyFrom(Zstd.compress(total.pooled(), ZSTD_LEVEL))
+              : ByteString.EMPTY;
+      double fitting =
+          Math.min(
+              (double) roomBytes / StepFiles.bytesOf(content),
+              (double) HistoryCost.MAX_STEP_BYTES / Math.max(1, pooled.size()));
+      if (fitting >= 1 || !total.shrinkTo(SHRINK_MARGIN * fitting)) {
+        budget.addStep(stored, StepFiles.bytesOf(content));
+        return RolledMinute.Step.newBuilder().setContent(content).setPooled(pooled).build();
+      }
     }
   }
 

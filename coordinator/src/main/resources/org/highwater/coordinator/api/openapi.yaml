@@ -1069,6 +1069,7 @@ paths:
                 properties:
                   queries: {type: integer}
                   first_epoch: {type: integer}
+                  series: {type: integer, description: "The series that the backup names. Their old points get 503 until its history is loaded."}
                   provisional: {type: boolean, description: "Only one clock has been heard. Until a switch or a second voter confirms it, nothing is published, changes to queries and lists get 503, and first epochs may still move."}
                   revoked_token: {type: string, description: "The caller's own token, if the backup revoked it."}
         default: {$ref: "#/components/responses/Problem"}
@@ -1088,15 +1089,29 @@ paths:
     post:
       operationId: restoreHistoryPage
       summary: Load one page of a backup's series, after the backup itself
-      description: Send the first page first. Any page may be sent again. A series that is not from this cluster's backup is a 409.
+      description: Send the pages in order. Any may be sent again. The reply comes once most voters have the page in their files, and the page without a next ends the restore. A series that is not from this cluster's backup is a 409.
       x-role: administrator
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/HistoryPage"}}}
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - {$ref: "#/components/schemas/HistoryPage"}
+                - {type: object, required: [give_up], properties: {give_up: {const: true, description: Stop waiting for a history that is lost.}}}
       responses:
         "200":
           description: How many series and steps were taken.
-          content: {application/json: {schema: {type: object, required: [series, steps], properties: {series: {type: integer}, steps: {type: integer}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [series, steps]
+                properties:
+                  series: {type: integer}
+                  steps: {type: integer}
+                  refused: {type: integer, description: "Steps within their days that were not taken, since no known run has them."}
+                  awaited: {type: integer, description: Series that the cluster still waits for.}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -2002,7 +2017,7 @@ components:
       properties:
         series: {type: integer}
         steps: {type: integer}
-        lacking: {type: integer, description: "Steps that belong on this page, and that the coordinator does not have."}
+        lacking: {type: integer, description: "Steps that belong on this page, and that the coordinator does not have. On the first, the series that a restore has yet to load."}
         next: {type: [string, "null"], description: Null on the last page.}
         sha256: {type: string}
         data: {type: string}

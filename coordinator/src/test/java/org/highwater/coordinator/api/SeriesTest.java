@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,28 +9,39 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.coordinator.history.Backfill;
+import org.highwater.coordinator.history.HistoryBudget;
 import org.highwater.coordinator.history.RollUps;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.SavedPane;
 import org.highwater.core.answer.StoredKey;
+import org.highwater.core.history.HistoryCost;
 import org.highwater.core.history.Point;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.json.SeriesJson;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.history.StepFiles;
 import org.highwater.state.history.UnwrittenSteps;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.RolledMinute;
 import org.highwater.state.message.StepId;
 import org.highwater.state.message.StoredStep;
 import org.highwater.wire.disk.DurableFiles;
@@ -39,9 +51,11 @@ import org.highwater.wire.message.PaneCounts;
 import org.highwater.wire.message.PaneKey;
 import org.highwater.wire.message.PaneTerms;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Series through the API, from panes whose counts are exact and whose floor is 10. */
 class SeriesTest extends TwoNodes {
@@ -59,6 +73,11 @@ class SeriesTest extends TwoNodes {
   private final TreeMap<Long, Map<Integer, Long>> played = new TreeMap<>();
 
   private String id;
+  private LongFunction<Map<Integer, Long>> traffic = SeriesTest::trafficIn;
+  private IntFunction<Object> keyOf = port -> port;
+  private long diskBytes = 1L << 40;
+  private long storedBytes;
+  private final Set<Long> failed = new HashSet<>();
   private long startMs;
 
   @BeforeEach
@@ -91,22 +110,32 @@ class SeriesTest extends TwoNodes {
               .isActiveIn(epoch)) {
         int version =
             node.backend.state().queries().find(number).orElseThrow().at(epoch).queryVersion();
-        played.put(epoch, trafficIn(epoch));
+        played.put(epoch, traffic.apply(epoch));
         node.publish(List.of(answer(number, version, epoch, 0, "0-13", Map.of(1, 77L))));
-        node.publish(List.of(answer(number, version, epoch, 1, "0-14", trafficIn(epoch))));
+        node.publish(List.of(answer(number, version, epoch, 1, "0-14", played.get(epoch))));
       }
       node.periodicCommands.run();
       for (Optional<Command.Builder> due = due(node); due.isPresent(); due = due(node)) {
         node.log().append(due.get().build().toByteArray(), Duration.ZERO).join();
+        for (RolledMinute minute : due.get().getRollUp().getMinutesList()) {
+          minute
+              .getStepsList()
+              .forEach(step -> storedBytes += StepFiles.bytesOf(step.getContent()));
+        }
       }
     }
   }
 
   private Optional<Command.Builder> due(Node node) {
-    return RollUps.due(node.backend.state(), runIds::nextLong);
+    ClusterState state = node.backend.state();
+    return RollUps.due(
+        state,
+        runIds::nextLong,
+        new HistoryBudget(diskBytes, state, Map.of(QueryIds.number(id).orElseThrow(), storedBytes)),
+        (query, _) -> failed.add(query));
   }
 
-  private static Answer answer(
+  private Answer answer(
       long query,
       int version,
       long epoch,
@@ -120,7 +149,9 @@ class SeriesTest extends TwoNodes {
         (port, bytes) -> {
           if (bytes > FLOOR) {
             counts.addKeys(
-                PaneKey.newBuilder().setText(StoredKey.write(List.of(port))).setAmount(bytes));
+                PaneKey.newBuilder()
+                    .setText(StoredKey.write(List.of(keyOf.apply(port))))
+                    .setAmount(bytes));
           }
         });
     ErrorSummary declared = new ErrorSummary();
@@ -453,14 +484,10 @@ class SeriesTest extends TwoNodes {
     play(a, 100);
     List<Point> before = points(a, 60);
     String backup = a.get("/v1/backup").raw().body();
-    List<JsonNode> pages = new ArrayList<>(List.of(a.get("/v1/backup/history").json()));
-    while (pages.getLast().hasNonNull("next")) {
-      pages.add(a.get("/v1/backup/history?after=" + pages.getLast().path("next").asText()).json());
-    }
+    List<JsonNode> pages = pagesOf(a);
     played.tailMap(Epochs.at(before.getLast().startMs() + MINUTE_MS)).clear();
 
-    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
-      fresh.log().leader = "fresh";
+    try (Node fresh = new Node(directory.resolve("fresh"), "a", new ArrayList<>(), fleet, PLAIN)) {
       String first = pages.getFirst().toString();
       assertThat(fresh.send(Node.ADMIN, "POST", "/v1/restore/history", first).status())
           .isEqualTo(409);
@@ -487,6 +514,186 @@ class SeriesTest extends TwoNodes {
       assertExact(points(fresh, 300), 300);
       assertThat(assertExact(points(fresh, 3_600), 3_600)).isGreaterThan(690);
     }
+  }
+
+  private List<JsonNode> pagesOf(Node node) {
+    List<JsonNode> pages = new ArrayList<>(List.of(node.get("/v1/backup/history").json()));
+    while (pages.getLast().hasNonNull("next")) {
+      pages.add(
+          node.get("/v1/backup/history?after=" + pages.getLast().path("next").asText()).json());
+    }
+    return pages;
+  }
+
+  /** Returns the reply to the last page. */
+  private static Node.Response load(Node node, List<JsonNode> pages) {
+    return pages.stream()
+        .map(page -> node.send(Node.ADMIN, "POST", "/v1/restore/history", page.toString()))
+        .toList()
+        .getLast();
+  }
+
+  private Node restored(String backup) throws IOException {
+    Node fresh = new Node(directory.resolve("fresh"), "a", new ArrayList<>(), fleet, PLAIN);
+    fresh.log().leader = "another";
+    assertThat(fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).status()).isEqualTo(200);
+    return fresh;
+  }
+
+  @Test
+  void aRestoredClusterAwaitsItsSeriesUntilAHistoryThatIsNewEnoughIsLoaded() throws IOException {
+    play(a, 50);
+    List<JsonNode> older = pagesOf(a);
+    play(a, 50);
+    String backup = a.get("/v1/backup").raw().body();
+    List<JsonNode> newer = pagesOf(a);
+    List<Point> before = points(a, 60);
+
+    try (Node fresh = restored(backup)) {
+      assertThat(series(fresh, 60, "").status()).isEqualTo(503);
+      assertThat(fresh.get("/v1/backup/history").number("lacking")).isOne();
+      assertThat(fresh.get("/v1/status").json().path("troubles").toString())
+          .contains("restore-history");
+
+      assertThat(load(fresh, older).number("awaited")).isOne();
+      assertThat(series(fresh, 60, "").status()).isEqualTo(503);
+      assertThat(load(fresh, newer.subList(0, 1)).number("awaited")).as("if it stops here").isOne();
+      Node.Response last = load(fresh, newer);
+      load(fresh, older);
+
+      assertThat(List.of(last.number("awaited"), last.number("refused"))).containsOnly(0L);
+      assertThat(points(fresh, 60)).isEqualTo(before);
+      assertThat(fresh.backend.state().history().awaited()).isEmpty();
+    }
+  }
+
+  @Test
+  void aLostHistoryCanBeGivenUp() throws IOException {
+    play(a, 50);
+    try (Node fresh = restored(a.get("/v1/backup").raw().body())) {
+      fresh.send(Node.ADMIN, "POST", "/v1/restore/history", "{\"give_up\": true}");
+
+      assertThat(points(fresh, 60)).isEmpty();
+      assertThat(fresh.get("/v1/backup/history").number("lacking")).isZero();
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void aPageIsNotAcknowledgedUntilItIsInAMajoritysFiles() throws IOException {
+    play(a, 50);
+    String backup = a.get("/v1/backup").raw().body();
+    List<JsonNode> pages = pagesOf(a);
+    try (Node fresh = restored(backup)) {
+      Path blocked = Files.createFile(directory.resolve("fresh/a-history"));
+      assertThat(load(fresh, pages).status()).isEqualTo(503);
+
+      Files.delete(blocked);
+      assertThat(load(fresh, pages).status()).isEqualTo(200);
+      assertThat(fresh.backend.state().unwrittenSteps().all()).isEmpty();
+    }
+  }
+
+  private static Map<Integer, Long> steady(int ports) {
+    return IntStream.range(0, ports)
+        .boxed()
+        .collect(Collectors.toMap(port -> port, port -> 1_000L + port));
+  }
+
+  /** Leaves the roll-ups to this test, and lets the time pass until a minute is about to begin. */
+  private void playUpToAMinute() {
+    a.backend.history().close();
+    play(a, 12);
+    played.clear();
+    startMs = fleet.nowMs;
+  }
+
+  @ParameterizedTest
+  @Tag("slow")
+  @ValueSource(strings = {"{\"name\": \"n%d\"}", "{\"delta\": %de-6}"})
+  void editsCostAStepNoneOfItsKeys(String edit) {
+    playUpToAMinute();
+    traffic = _ -> steady(14_000);
+    for (int version = 2; version < 6; version++) {
+      play(a, 2);
+      a.send(Node.ADMIN, "PATCH", "/v1/queries/" + id, edit.formatted(version));
+    }
+    play(a, 4);
+    traffic = SeriesTest::trafficIn;
+    play(a, 14);
+
+    Point point = points(a, 60).getFirst();
+    assertThat(point.keys().size()).isEqualTo(14_000);
+    assertThat(point.unlistedUpper()).isLessThanOrEqualTo(2.0 * FLOOR * 12);
+  }
+
+  @Test
+  @Tag("slow")
+  void aStepWithLongKeysIsCutToFitTheLogAndItsBoundsStayTrue() {
+    playUpToAMinute();
+    keyOf =
+        number ->
+            new SplittableRandom(number)
+                .longs(60)
+                .mapToObj(Long::toHexString)
+                .collect(Collectors.joining());
+    long first = Epochs.at(fleet.nowMs);
+    traffic =
+        epoch ->
+            epoch < first || epoch >= first + 12
+                ? Map.of()
+                : IntStream.range(0, 2_000)
+                    .map(at -> (int) (epoch - first) * 2_000 + at)
+                    .boxed()
+                    .collect(Collectors.toMap(key -> key, key -> 1_000L + key));
+    play(a, 40);
+
+    List<Point> points = points(a, 60);
+    assertThat(points).hasSizeGreaterThan(1);
+    int listed = points.getFirst().keys().size();
+    assertThat(listed).isBetween(5_000, 23_999);
+    assertThat(points.getFirst().unlistedUpper()).isGreaterThanOrEqualTo(1_000 + 23_999 - listed);
+  }
+
+  @Test
+  @Tag("slow")
+  void seriesStayWithinTheirBudgetWhateverTheTraffic() {
+    playUpToAMinute();
+    long reserved = a.get("/v1/queries/" + id).json().at("/cost/history").asLong();
+    diskBytes = reserved + 20_000;
+    Map<Integer, Long> ports = new HashMap<>();
+    new SplittableRandom(1)
+        .longs(10_000, 1_000, 1 << 20)
+        .forEach(bytes -> ports.put(ports.size(), bytes));
+    traffic = _ -> ports;
+    play(a, 60);
+
+    long share = reserved / HistoryCost.steps(QueryJson.parse(KEPT.getBytes(UTF_8)));
+    assertThat(storedBytes).isBetween(20_000L, 20_000 + 7 * share);
+    Point point = points(a, 60).get(2);
+    point.keys().forEach(key -> ports.remove((Integer) key.key().getFirst()));
+    assertThat(point.keys()).isNotEmpty();
+    assertThat(point.unlistedUpper())
+        .isGreaterThanOrEqualTo(12.0 * Collections.max(ports.values()));
+  }
+
+  @Test
+  void aSeriesThatCannotBeRolledUpHoldsUpNoOtherAndIsNamed() {
+    a.backend.history().close();
+    String broken = id;
+    id = a.send(Node.ADMIN, "POST", "/v1/queries", KEPT).text("id");
+    for (int i = 0; i < 60; i++) {
+      play(a, 1);
+      long epoch = a.backend.state().firstUnpublishedEpoch(1);
+      if (epoch < Epochs.at(fleet.nowMs)) {
+        a.publish(List.of(answer(1, 7, epoch, 0, "0-14", Map.of())));
+      }
+    }
+
+    assertThat(failed).containsExactly(1L);
+    assertThat(points(a, 60)).hasSizeGreaterThan(2);
+    assertThat(a.get("/v1/status").json().path("troubles").toString())
+        .contains("the series of " + broken + " lack their newest points");
   }
 
   @Test

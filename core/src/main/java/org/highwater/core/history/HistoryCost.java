@@ -8,8 +8,11 @@ public final class HistoryCost {
   /** A step always has room for so many keys, so that a short burst shows in a quiet series. */
   public static final int FEWEST_KEYS = 100;
 
-  /** A step never has more, so that it fits an entry of the log. */
+  /** A step never has more different keys. */
   public static final int MAX_KEYS = 50_000;
+
+  /** Nor more bytes. An entry of the log may have 16 MB, and one minute ends up to three steps. */
+  public static final int MAX_STEP_BYTES = 5_000_000;
 
   private static final int STEP_BYTES = 80;
 
@@ -36,10 +39,21 @@ public final class HistoryCost {
     return AMOUNTS_BYTES + FIELD_BYTES * query.key().size();
   }
 
-  private static int steps(Query query) {
+  /** How many steps a full series has. */
+  public static int steps(Query query) {
+    return steps(query, Long.MAX_VALUE);
+  }
+
+  /** How many it has once it covers so many minutes. */
+  public static int steps(Query query, long minutes) {
     return Arrays.stream(Resolution.values())
         .mapToInt(
-            each -> each.daysKept(query.keepDays()) * Resolution.MINUTES_A_DAY / each.minutes())
+            each ->
+                (int)
+                        Math.min(
+                            minutes,
+                            (long) each.daysKept(query.keepDays()) * Resolution.MINUTES_A_DAY)
+                    / each.minutes())
         .sum();
   }
 }

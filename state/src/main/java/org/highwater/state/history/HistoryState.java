@@ -2,6 +2,7 @@ package org.highwater.state.history;
 
 import com.github.luben.zstd.Zstd;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.highwater.core.history.Resolution;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.state.message.HistoryPage;
 import org.highwater.state.message.RollUp;
 import org.highwater.state.message.RolledMinute;
 import org.highwater.state.message.SavedSeries;
@@ -30,8 +32,11 @@ public final class HistoryState {
   private final Tables store;
   private final Map<Long, Series> byQuery = new ConcurrentSkipListMap<>();
 
-  public HistoryState(Tables store, List<SavedSeries> saved) {
+  private volatile AwaitedRuns awaited;
+
+  public HistoryState(Tables store, List<SavedSeries> saved, List<SavedSeries> awaited) {
     this.store = store;
+    this.awaited = new AwaitedRuns(awaited);
     saved.forEach(this::put);
   }
 
@@ -166,10 +171,13 @@ public final class HistoryState {
    * that of the finished epochs, which one wrong clock cannot move far.
    */
   public void expire(List<StoredQuery> queries, long finalizedBelowEpoch) {
+    long nowMinute = finalizedBelowEpoch / Resolution.EPOCHS_A_MINUTE;
+    awaited =
+        awaited.only(
+            (each, run) -> run.getEndMinute() >= Series.oldestFor(each.getKeepDays(), nowMinute));
     if (byQuery.isEmpty()) {
       return;
     }
-    long nowMinute = finalizedBelowEpoch / Resolution.EPOCHS_A_MINUTE;
     for (Series series : all()) {
       long oldest = Series.oldestFor(series.keepDays(), nowMinute);
       if (series.saved().getNextMinute() < oldest
@@ -192,48 +200,115 @@ public final class HistoryState {
     all().forEach(series -> put(series.saved().toBuilder().setIsOpen(false).build()));
   }
 
+  /** What a backup says of the series: every run that exists, or is awaited. */
+  public List<SavedSeries> named() {
+    return awaited.plus(save()).series();
+  }
+
+  /** For a restore, with what its backup {@link #named}. */
+  public void await(List<SavedSeries> named) {
+    awaited = awaited.plus(named);
+  }
+
+  /** The series whose history a restore has yet to load, or has loaded only in part. */
+  public List<SavedSeries> awaited() {
+    return awaited.series();
+  }
+
+  /** Whether some of the query's minutes in {@code [from, to)} are awaited, and in no known run. */
+  public boolean lacksRuns(long query, long fromMinute, long toMinute) {
+    return awaited.series().stream()
+        .filter(each -> each.getQuery() == query)
+        .flatMap(each -> each.getRunsList().stream())
+        .anyMatch(
+            run ->
+                Math.max(fromMinute, knownUntil(query, run))
+                    < Math.min(toMinute, run.getEndMinute()));
+  }
+
+  private long knownUntil(long query, SeriesRun run) {
+    return find(query).stream()
+        .flatMap(series -> series.runs().stream())
+        .filter(known -> known.getId() == run.getId())
+        .mapToLong(SeriesRun::getEndMinute)
+        .findAny()
+        .orElse(run.getFirstMinute());
+  }
+
   /**
-   * Puts a backup's runs before those that its queries have had since the restore. A run that is
-   * known already stays as it is. Nothing changes if it throws.
+   * Takes a page of a backup's history that has no steps. Nothing changes if it throws.
    *
    * @param lastNumber of any query that this cluster has had, or that its backup knew of
    * @throws IllegalArgumentException if a series is not that of the query with its number
    */
   public void restore(
-      List<SavedSeries> backup,
+      HistoryPage page,
       LongFunction<Optional<StoredQuery>> queries,
       long lastNumber,
       long finalizedBelowEpoch) {
-    if (backup.stream().anyMatch(each -> each.getQuery() > lastNumber)) {
+    if (page.getSeriesList().stream().anyMatch(each -> each.getQuery() > lastNumber)) {
       throw new IllegalArgumentException("restore the backup before its history");
     }
-    backup.stream()
-        .map(
-            each -> restored(new Series(each), queries.apply(each.getQuery()), finalizedBelowEpoch))
-        .toList()
-        .forEach(this::put);
+    boolean isFirst = page.getPurpose() == HistoryPage.Purpose.FIRST_PAGE;
+    List<SavedSeries> restored =
+        page.getSeriesList().stream()
+            .map(Series::new)
+            .map(old -> restored(old, queries.apply(old.query()), finalizedBelowEpoch, isFirst))
+            .toList();
+    restored.forEach(this::put);
+    switch (page.getPurpose()) {
+      case FIRST_PAGE -> await(restored);
+      case LOADED ->
+          awaited =
+              awaited.only((each, run) -> knownUntil(each.getQuery(), run) < run.getEndMinute());
+      case GIVEN_UP -> awaited = AwaitedRuns.NONE;
+      case PLAIN, WRITTEN, UNRECOGNIZED -> {}
+    }
   }
 
-  private SavedSeries restored(Series old, Optional<StoredQuery> query, long finalizedBelowEpoch) {
+  /**
+   * Adds a backup's runs to those that its query has had since the restore.
+   *
+   * @param fillsIn whether they may go between known runs, and extend those as far as the minutes
+   *     are not this cluster's own. Otherwise they go before all, and known ones stay as they are
+   */
+  private SavedSeries restored(
+      Series old, Optional<StoredQuery> query, long finalizedBelowEpoch, boolean fillsIn) {
     Series now =
         query
             .map(each -> of(each.planned()))
             .or(() -> find(old.query()))
             .orElseGet(() -> Series.of(old.query(), old.shape()));
-    List<SeriesRun> runs = new ArrayList<>(old.runs());
-    runs.removeIf(run -> now.runs().stream().anyMatch(known -> known.getId() == run.getId()));
-    long firstOwn =
-        now.runs().isEmpty()
-            ? query
-                .map(each -> nextMinute(each.planned()))
-                .orElse(finalizedBelowEpoch / Resolution.EPOCHS_A_MINUTE + 1)
-            : now.runs().getFirst().getFirstMinute();
-    long end = runs.isEmpty() ? 0 : runs.getLast().getEndMinute();
-    if (!now.saved().getShape().equals(old.saved().getShape()) || end > firstOwn) {
+    long ownFrom =
+        query
+            .map(each -> nextMinute(each.planned()))
+            .orElse(finalizedBelowEpoch / Resolution.EPOCHS_A_MINUTE + 1);
+    long limit = fillsIn || now.runs().isEmpty() ? ownFrom : now.runs().getFirst().getFirstMinute();
+    List<SeriesRun> added = new ArrayList<>(old.runs());
+    added.removeIf(run -> now.runs().stream().anyMatch(known -> known.getId() == run.getId()));
+    List<SeriesRun> runs = new ArrayList<>(added);
+    runs.addAll(now.runs());
+    runs.sort(Comparator.comparingLong(SeriesRun::getFirstMinute));
+    boolean fits = added.stream().allMatch(run -> run.getEndMinute() <= limit);
+    for (int at = 0; fillsIn && at < runs.size(); at++) {
+      SeriesRun run = runs.get(at);
+      boolean isLast = at == runs.size() - 1;
+      long next =
+          isLast ? Math.max(ownFrom, run.getEndMinute()) : runs.get(at + 1).getFirstMinute();
+      boolean isOpen = now.saved().getIsOpen() && run.getId() == now.runs().getLast().getId();
+      fits &= run.getEndMinute() <= next && (isLast || !isOpen);
+      long offered =
+          old.runs().stream()
+              .filter(same -> same.getId() == run.getId() && !isOpen)
+              .mapToLong(same -> Math.min(next, same.getEndMinute()))
+              .reduce(run.getEndMinute(), Math::max);
+      runs.set(at, run.toBuilder().setEndMinute(offered).build());
+    }
+    if (!fits || !now.saved().getShape().equals(old.saved().getShape())) {
       throw new IllegalArgumentException(
           "the history of query " + old.query() + " is not from this cluster's backup");
     }
-    runs.addAll(now.runs());
+    long end = runs.isEmpty() ? 0 : runs.getLast().getEndMinute();
     return now.saved().toBuilder()
         .clearRuns()
         .addAllRuns(runs)

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,21 +96,71 @@ public final class StepFiles {
     return Map.copyOf(bytesByQuery);
   }
 
+  /** The same, with the steps that wait to be written. One may be counted twice for a moment. */
+  public Map<Long, Long> bytesByQueryOnceWritten() {
+    Map<Long, Long> bytes = new HashMap<>();
+    unwritten
+        .all()
+        .forEach(
+            step -> bytes.merge(step.getId().getQuery(), bytesOf(step.getContent()), Long::sum));
+    bytesByQuery.forEach((query, size) -> bytes.merge(query, size, Long::sum));
+    return bytes;
+  }
+
+  /** What a step with this content takes of a file. */
+  public static long bytesOf(ByteString content) {
+    return (long) HEADER_BYTES + content.size();
+  }
+
   /** Writes what the log has applied. Steps that could not be written go on waiting. */
-  public void writeWaiting() throws IOException {
+  public synchronized void writeWaiting() throws IOException {
     write(unwritten.all());
   }
 
-  /** Makes the steps durable. One that is here already is left as it is. */
-  public void write(List<StoredStep> steps) throws IOException {
+  /** Whether all of these steps are durable here, once what waits has been written. */
+  public boolean hasWritten(List<StepId> steps) throws IOException {
+    writeWaiting();
+    for (var each : steps.stream().collect(Collectors.groupingBy(StepFiles::fileOf)).entrySet()) {
+      Map<Long, ByteString> present = syncedContentsOf(each.getKey());
+      if (!each.getValue().stream().allMatch(step -> present.containsKey(step.getMinute()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private synchronized Map<Long, ByteString> syncedContentsOf(StepId file) throws IOException {
+    return contentsOf(file).byMinute();
+  }
+
+  /**
+   * Makes the steps durable. One that is here already is left as it is. A file that fails holds up
+   * no other, and its failure is thrown at the end.
+   */
+  public synchronized void write(List<StoredStep> steps) throws IOException {
+    IOException failure = null;
+    Map<Path, List<StoredStep>> byFolder = new HashMap<>();
     for (Map.Entry<StepId, List<StoredStep>> each :
         steps.stream().collect(Collectors.groupingBy(step -> fileOf(step.getId()))).entrySet()) {
-      append(each.getKey(), each.getValue());
+      try {
+        append(each.getKey(), each.getValue());
+        byFolder
+            .computeIfAbsent(folderOf(each.getKey()), _ -> new ArrayList<>())
+            .addAll(each.getValue());
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    for (Map.Entry<Path, List<StoredStep>> each : byFolder.entrySet()) {
+      DurableFiles.sync(each.getKey());
       each.getValue().forEach(unwritten::remove);
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 
-  private synchronized void append(StepId file, List<StoredStep> steps) throws IOException {
+  private void append(StepId file, List<StoredStep> steps) throws IOException {
     Contents before = contentsOf(file);
     Path path = pathOf(file);
     DurableFiles.createDirectories(folderOf(file));
@@ -127,7 +178,6 @@ public final class StepFiles {
       out.force(true);
       bytesByQuery.merge(file.getQuery(), out.size() - sizeBefore, Long::sum);
     }
-    DurableFiles.sync(folderOf(file));
   }
 
   private static ByteBuffer recordOf(StoredStep step) {

@@ -311,6 +311,11 @@ public final class AnswerState {
     return isReplaced ? Optional.empty() : Optional.of(entries);
   }
 
+  /** Whether what has been read from the store beside this object may be of another state. */
+  public boolean isReplaced() {
+    return isReplaced;
+  }
+
   /** The store is about to hold a snapshot's rows, which may end before this last position. */
   void markReplaced() {
     isReplaced = true;

@@ -435,7 +435,7 @@ final class RequestApplier {
       }
       case RESTORE_SERIES ->
           parts.history.restore(
-              command.getRestoreSeries().getSeriesList(),
+              command.getRestoreSeries(),
               parts.queries::find,
               parts.queries.lastNumber(),
               parts.answers.finalizedBelowEpoch());
@@ -606,6 +606,7 @@ final class RequestApplier {
     parts.tokens.restore(backup.getTokensList());
     parts.alerts.restore(backup.getAlerts(), firstEpoch);
     parts.incidents.restore(incidents);
+    parts.history.await(backup.getSeriesList());
     parts.answers.restartAt(firstEpoch);
     parts.queries.restore(
         backup.getQueries(), queries, lists, firstEpoch, listsFirstEpoch, parts.timeMs);
@@ -664,7 +665,12 @@ final class RequestApplier {
       case REMOVE_MEMBER -> command.getRemoveMember();
       case REVOKE_CERTIFICATE -> command.getRevokeCertificate();
       case RESTORE -> "the backup of " + command.getRestore().getTakenAtMs();
-      case RESTORE_SERIES -> command.getRestoreSeries().getSeriesCount() + " series";
+      case RESTORE_SERIES ->
+          switch (command.getRestoreSeries().getPurpose()) {
+            case LOADED -> "the last page";
+            case GIVEN_UP -> "giving up the awaited series";
+            default -> command.getRestoreSeries().getSeriesCount() + " series";
+          };
       case RESTORE_PART -> "part " + (command.getRestorePart().getIndex() + 1);
       case ADD_ALERT_RULE ->
           outcome.hasAlertRule() ? AlertState.idOf(outcome.getAlertRule().getNumber()) : "";

@@ -20,6 +20,7 @@ import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.IncidentArchive;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Tables;
+import org.highwater.wire.tls.WireVersion;
 
 /** The whole of the replicated state. Loading a snapshot replaces this object. */
 final class StateParts {
@@ -59,7 +60,7 @@ final class StateParts {
     audit = new AuditLog(store, saved.getAuditSequence(), saved.getAuditGapsMap());
     alerts = new AlertState(saved.getAlerts());
     incidents = new IncidentArchive(saved.getIncidents());
-    history = new HistoryState(store, saved.getSeriesList());
+    history = new HistoryState(store, saved.getSeriesList(), saved.getAwaitedSeriesList());
     outcomes = new Outcomes(saved);
     stamps = new ChangeStamps(saved.getStamps());
     restoreParts = new RestoreParts(saved.getRestorePartsList());
@@ -267,6 +268,7 @@ final class StateParts {
         .setAlerts(alerts.save())
         .setIncidents(incidents.save(Long.MAX_VALUE))
         .addAllSeries(history.save())
+        .addAllAwaitedSeries(history.awaited())
         .putAllAuditGaps(audit.gaps())
         .setAuditSequence(audit.lastSequence())
         .build();
@@ -285,7 +287,10 @@ final class StateParts {
   }
 
   private Backup backupWithFiringAlerts() {
-    Backup backup = backup();
+    Backup backup =
+        backup().toBuilder()
+            .addAllSeries(cluster.wireVersion() > WireVersion.FIRST ? history.named() : List.of())
+            .build();
     int roomBytes = SizeLimits.MAX_BACKUP_BYTES - backup.getSerializedSize();
     return backup.toBuilder()
         .setAlerts(backup.getAlerts().toBuilder().addAllSent(alerts.unresolved(roomBytes)))

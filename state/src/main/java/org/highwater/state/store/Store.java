@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,9 @@ public final class Store implements Tables, AutoCloseable {
   private long reopenedNanos = System.nanoTime() - MIN_REOPENING_GAP_NANOS;
   private volatile boolean closed;
   private volatile @Nullable String writeError;
+
+  /** What any read has found wrong with the files, until a checkpoint is loaded. */
+  private volatile @Nullable RocksDBException damage;
 
   /** Discards whatever the directory holds. */
   public Store(Path directory, MeterRegistry metrics) throws IOException {
@@ -110,12 +114,18 @@ public final class Store implements Tables, AutoCloseable {
    * Waits for as long as the disk refuses. A replica may fall behind, which it can say, but may not
    * skip a write, which would make it differ from the others unnoticed.
    *
-   * @throws UncheckedIOException if the disk takes writes but the store cannot go on. A checkpoint
-   *     must then be loaded
+   * @throws UncheckedIOException if a read has found damage, or the disk takes writes but the store
+   *     cannot go on. A checkpoint must then be loaded
    */
   @Override
   public void write(Changes changes) {
     for (int failures = 1; ; failures++) {
+      RocksDBException found = damage;
+      if (found != null) {
+        // Only the writer can have the log check this disk, and leave the lead to a sound one.
+        throw new UncheckedIOException(
+            new IOException(directory + " is damaged: " + found.getMessage(), found));
+      }
       try {
         use(db -> writeOnce(db, changes));
         writeError = null;
@@ -270,6 +280,9 @@ public final class Store implements Tables, AutoCloseable {
       }
       return use.of(database);
     } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+        damage = e;
+      }
       throw new UncheckedIOException(new IOException(e.getMessage(), e));
     } finally {
       open.readLock().unlock();
@@ -287,6 +300,7 @@ public final class Store implements Tables, AutoCloseable {
       Database.loadLibrary(directory);
       database = new Database(directory);
       writeError = null;
+      damage = null;
     } catch (RocksDBException e) {
       throw new IOException("cannot open " + directory + ": " + e.getMessage(), e);
     } finally {

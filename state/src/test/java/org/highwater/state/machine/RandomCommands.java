@@ -151,7 +151,9 @@ final class RandomCommands {
               RollUp.newBuilder().addMinutes(RolledMinute.newBuilder().setQuery(number)));
       case RESTORE_SERIES ->
           command.setRestoreSeries(
-              HistoryPage.newBuilder().addSeries(series(random.nextBoolean() ? 0 : number)));
+              HistoryPage.newBuilder()
+                  .setPurposeValue(random.nextInt(4))
+                  .addSeries(series(random.nextBoolean() ? 0 : number)));
       case RESTORE_STEPS ->
           command.setRestoreSteps(
               HistoryPage.newBuilder().addSteps(StoredStep.getDefaultInstance()));

@@ -6,6 +6,7 @@ import static org.highwater.system.operators.Operator.B;
 import static org.highwater.system.operators.Operator.C;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -103,6 +104,20 @@ class SeriesIT {
     }
 
     try (Operator operator = new Operator(directory.resolve("new"), 1)) {
+      Path history = backup.resolveSibling(backup.getFileName() + ".history");
+      byte[] saved = Files.readAllBytes(history);
+      Run.on(operator.cluster, "backup restore", Files.copy(backup, directory.resolve("alone")))
+          .exits(7);
+      Run.on(operator.cluster, "backup save", backup).exits(7);
+      assertThat(history).hasBinaryContent(saved);
+      assertThat(Run.on(operator.cluster, "status").exits(7).out()).contains("restore-history");
+      Run.on(operator.cluster, "backup restore-history", backup).ok();
+      Run.on(operator.cluster, "backup save", backup).ok();
+      assertThat(operator.read(A, path)).isEqualTo(series);
+    }
+    try (Operator operator = new Operator(directory.resolve("newer"), 1)) {
+      // A cluster that has restored nothing must not replace the history either.
+      Run.on(operator.cluster, "backup save", backup).exits(7);
       Run.on(operator.cluster, "backup restore", backup).ok();
       assertThat(operator.read(A, path)).isEqualTo(series);
     }

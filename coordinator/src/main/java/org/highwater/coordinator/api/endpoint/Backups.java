@@ -95,6 +95,7 @@ public final class Backups {
     ObjectNode json =
         Json.object()
             .put("queries", backup.getQueries().getQueriesCount())
+            .put("series", backup.getSeriesCount())
             .put("provisional", backend.state().awaitsBegin())
             .put("first_epoch", backend.state().answers().oldestEpoch());
     boolean callerRevoked =

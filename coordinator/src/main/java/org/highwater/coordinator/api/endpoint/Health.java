@@ -150,7 +150,7 @@ public final class Health {
         .put("bytes", backend.history().bytes())
         .put("unchecked_files", backend.history().uncheckedFiles())
         .put("lacking_files", backend.history().lackingFiles());
-    RepeatedFailures.OF_THIS_PROCESS.lasting().forEach(json.putArray("troubles")::add);
+    backend.history().troubles().forEach(json.putArray("troubles")::add);
     addCoordinators(json.putArray("coordinators"), catalog);
     addSites(json.putArray("sites"), Site.allOf(catalog, backend.fleet(), devices));
     return Reply.json(

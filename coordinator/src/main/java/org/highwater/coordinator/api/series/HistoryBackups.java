@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.highwater.coordinator.access.Secrets;
@@ -17,7 +18,9 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
+import org.highwater.core.history.Resolution;
 import org.highwater.core.json.QueryJson;
+import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.StepFiles;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.HistoryPage;
@@ -55,8 +58,10 @@ public final class HistoryBackups {
     backend.catchUp();
     String after = call.parameters().get("after");
     if (after == null) {
+      HistoryState history = backend.state().history();
+      // Each series that is awaited lacks at least one step.
       return reply(
-          HistoryPage.newBuilder().addAllSeries(backend.state().history().save()), FIRST, 0);
+          HistoryPage.newBuilder().addAllSeries(history.save()), FIRST, history.awaited().size());
     }
     StepId last = place(after);
     return new Continued(
@@ -132,24 +137,75 @@ public final class HistoryBackups {
             .put("data", data));
   }
 
-  /** Takes one page, as {@link #take} gave it. A page may be sent any number of times. */
+  /**
+   * Takes one page, as {@link #take} gave it, and replies once its steps are in a majority's files.
+   * So a client cannot outrun the disks. A page may be sent any number of times.
+   */
   public Reply restore(Call call) {
-    HistoryPage page = parse(QueryJson.readTree(call.body()));
+    JsonNode json = QueryJson.readTree(call.body());
+    if (json.path("give_up").booleanValue()) {
+      backend.requireUpgradeFromWire9();
+      backend.change(call, command(HistoryPage.newBuilder(), HistoryPage.Purpose.GIVEN_UP));
+      return taken(0, 0, 0);
+    }
+    HistoryPage page = parse(json);
+    backend.catchUp();
+    boolean awaits = backend.isUpgradedFromWire9();
     if (page.getSeriesCount() > 0) {
-      backend.change(call, Command.newBuilder().setRestoreSeries(page.toBuilder().clearSteps()));
-    }
-    if (page.getStepsCount() > 0) {
+      backend.change(
+          call,
+          command(
+              page.toBuilder().clearSteps(),
+              awaits ? HistoryPage.Purpose.FIRST_PAGE : HistoryPage.Purpose.PLAIN));
       backend.catchUp();
-      // The steps need no audit: only those that an audited page has named are taken.
-      Command steps = Command.newBuilder().setRestoreSteps(page.toBuilder().clearSeries()).build();
-      try {
-        backend.log().append(steps.toByteArray(), TIMEOUT).join();
-      } catch (CompletionException e) {
-        throw new Problem(Problem.Kind.UNAVAILABLE, "no majority has confirmed this page");
-      }
     }
-    long taken = page.getStepsList().stream().filter(backend.state().history()::has).count();
-    return Reply.json(Json.object().put("series", page.getSeriesCount()).put("steps", taken));
+    HistoryState history = backend.state().history();
+    List<StoredStep> steps = page.getStepsList().stream().filter(history::has).toList();
+    if (!steps.isEmpty()) {
+      write(steps);
+    }
+    long nowMinute = backend.history().nowMinute();
+    long refused =
+        page.getStepsList().stream()
+            .filter(step -> !history.has(step))
+            .map(StoredStep::getId)
+            .filter(
+                id ->
+                    id.getMinute() > nowMinute - (long) id.getKeepDays() * Resolution.MINUTES_A_DAY)
+            .count();
+    if (awaits && !json.hasNonNull("next")) {
+      Problem.unlessDone(
+          backend.request(call, command(HistoryPage.newBuilder(), HistoryPage.Purpose.LOADED)));
+    }
+    return taken(page.getSeriesCount(), steps.size(), refused);
+  }
+
+  private static Command.Builder command(HistoryPage.Builder page, HistoryPage.Purpose purpose) {
+    return Command.newBuilder().setRestoreSeries(page.setPurpose(purpose));
+  }
+
+  private void write(List<StoredStep> steps) {
+    // The steps need no audit: only those that an audited page has named are taken.
+    Command command =
+        Command.newBuilder().setRestoreSteps(HistoryPage.newBuilder().addAllSteps(steps)).build();
+    try {
+      backend.log().append(command.toByteArray(), TIMEOUT).join();
+    } catch (CompletionException e) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "no majority has confirmed this page");
+    }
+    if (!backend.history().awaitWrittenByMajority(steps.stream().map(StoredStep::getId).toList())) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "no majority has this page in its files yet");
+    }
+  }
+
+  private Reply taken(int series, int steps, long refused) {
+    backend.catchUp();
+    return Reply.json(
+        Json.object()
+            .put("series", series)
+            .put("steps", steps)
+            .put("refused", refused)
+            .put("awaited", backend.state().history().awaited().size()));
   }
 
   private static HistoryPage parse(JsonNode json) {

@@ -81,6 +81,18 @@ public final class SeriesReads {
     String id = call.pathParameter("id");
     HistoryState history = backend.state().history();
     OptionalLong number = QueryIds.number(id);
+    // Steps begin in the range, so the minutes that they cover may end after it.
+    long stepMinutes = stepSeconds / 60;
+    long stepMs = Math.min(stepMinutes, Integer.MAX_VALUE) * Resolution.MS_A_MINUTE;
+    if (number.isPresent()
+        && history.lacksRuns(
+            number.getAsLong(),
+            Math.ceilDiv(fromMs, stepMs) * stepMs / Resolution.MS_A_MINUTE,
+            Math.ceilDiv(toMs, stepMs) * stepMs / Resolution.MS_A_MINUTE)) {
+      throw new Problem(
+          Problem.Kind.UNAVAILABLE,
+          "this range is not loaded since the restore: run \"highwater backup restore-history FILE\"");
+    }
     // A series outlasts the record of its cancelled query.
     boolean isOutlasted =
         number.isPresent()
@@ -91,7 +103,7 @@ public final class SeriesReads {
     // In this order, since the log may roll another minute up in between.
     long rolledMinute = query.map(history::completeBelowMinute).orElse(Long.MAX_VALUE);
     Series series = query.map(history::of).or(() -> history.find(number.getAsLong())).orElseThrow();
-    requireKept(series, fromMs, stepSeconds / 60);
+    requireKept(series, fromMs, stepMinutes);
     Query shape = series.shape();
     SeriesReader.Selection selection = selection(call, shape);
     SeriesFormat format = SeriesFormat.askedIn(call, shape, stepSeconds);
@@ -105,7 +117,7 @@ public final class SeriesReads {
                     backend.history().files(),
                     Math.ceilDiv(fromMs, Resolution.MS_A_MINUTE),
                     Math.ceilDiv(toMs, Resolution.MS_A_MINUTE),
-                    stepSeconds / 60,
+                    stepMinutes,
                     rolledMinute),
                 selection,
                 format);
