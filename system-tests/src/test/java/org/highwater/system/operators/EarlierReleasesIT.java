@@ -41,7 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(240)
 class EarlierReleasesIT {
   /** These tell of the moment of the request, and not of what was saved. */
-  private static final Set<String> PASSING = Set.of("traffic", "next_epoch", "trouble", "firing");
+  private static final Set<String> PASSING =
+      Set.of("traffic", "next_epoch", "trouble", "firing", "queued");
 
   /** A restore gives these anew. */
   private static final Set<String> RESTARTED = Set.of("first_epoch", "from_epoch");
@@ -76,7 +77,7 @@ class EarlierReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"71beb445", "d24b93b8", "0f1b7579", "2fe60105"})
+  @ValueSource(strings = {"71beb445", "d24b93b8", "0f1b7579", "2fe60105", "eb42b7bc"})
   void logsOpenWhole(String release) throws Exception {
     assertDataDirectoriesOpen(release);
   }
@@ -102,7 +103,7 @@ class EarlierReleasesIT {
     for (String name : List.of(A, B, C)) {
       for (var reply : recorded.path("replies").properties()) {
         JsonNode now = withoutFollowUps(operator.read(name, reply.getKey()));
-        if (reply.getKey().contains("/answers/")) {
+        if (reply.getKey().matches(".*/(answers/|series).*")) {
           assertThat(now).isEqualTo(reply.getValue());
         } else {
           assertHolds(reply.getKey(), reply.getValue(), now, Set.of());
@@ -115,11 +116,16 @@ class EarlierReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3041888", "71beb445", "d24b93b8", "0f1b7579", "2fe60105"})
+  @ValueSource(strings = {"3041888", "71beb445", "d24b93b8", "0f1b7579", "2fe60105", "eb42b7bc"})
   void aBackupRestoresWhole(String release) throws Exception {
     JsonNode recorded = unpack(release);
     operator.found(A, "restore", "--from=" + directory.resolve("backup.json"));
     operator.start(A, B, C);
+
+    if (Files.exists(directory.resolve("backup.json.history"))) {
+      operator.read(B, "/v1/queries");
+      Run.on(cluster, "backup restore-history", directory.resolve("backup.json")).ok();
+    }
 
     ObjectNode replies = (ObjectNode) recorded.path("replies");
     // The last query was cancelled, and a backup holds neither answers nor the audit log.
