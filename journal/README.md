@@ -162,6 +162,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [Queued alerts](queued-alerts.md)
 - [Safe rules for routes](safe-route-rules.md)
 - [Evidence for routes wider than a host](evidence-for-wide-routes.md)
+- [Changing a rule, and what it depends on](changing-rules.md)
 - [A route is announced only while its speaker confirms it](confirmed-routes.md)
 
 ## The lab and the code

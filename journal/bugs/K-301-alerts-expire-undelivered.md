@@ -23,3 +23,9 @@ A webhook's rules now follow the answers whatever the webhook does, and their al
 ## Cost
 
 One more command in the log for each request that a webhook accepts, and up to about 8 MB of heap for an owner whose webhook is down.
+
+## Still open
+
+Beyond 20,000 waiting events of one owner, alerts that began and ended are folded into a count. `AlertQueuesTest.everyAlertOfALongOutageIsKept` is marked as expected to fail.
+
+Two fixes were weighed, and neither was built. A rule could stop reading answers while its queue is full, since those are kept for an hour. But then a new attack would wait behind the backlog, and its incident would not open. Or the queues could move from the snapshot to a table on disk, which needs a migration and a share of the disk's budget. That is the one to build.

@@ -197,6 +197,29 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 
 ## The API and alerts
 
+- [A-3409](A-3409-a-rule-and-an-unsafe-edit-overlap.md). A rule for routes and an unsafe edit were both accepted
+- [Y-3205](Y-3205-the-leader-lowers-a-route-rules-threshold.md). The leader lowered the threshold of a query that had a rule for routes
+- [K-3010](K-3010-an-old-unsafe-rule-went-on-announcing.md). After an upgrade, an old rule on a share blackholed a bystander
+- [A-3401](A-3401-apply-mixed-old-and-new-files.md). `query apply` blackholed hosts that neither the old files nor the new would drop
+- [A-3402](A-3402-changing-a-rule-lost-its-alerts.md). With flow exports, changing a rule dropped a route, undid a withdrawal and lost an alert
+- [K-3008](K-3008-apply-brought-back-a-removed-rule.md). `query apply` brought back a rule that had just been removed
+- [A-3411](A-3411-ended-floods-got-routes-after-a-dry-run.md). Going from a dry run to announcing blackholed floods that had ended
+- [O-3605](O-3605-a-forced-start-undid-a-withdrawal.md). A forced start announced a blackhole that an operator had withdrawn
+- [X-4004](X-4004-announced-without-a-session.md). A route was announced, and its incident mitigated, with no BGP session
+- [A-3408](A-3408-a-losing-route-counted-as-announced.md). A route that GoBGP never sent counted as announced
+- [A-3410](A-3410-mitigate-stopped-obeying-at-400-rules.md). With 400 Flowspec rules, `mitigate` stopped obeying
+- [X-4003](X-4003-mitigate-announced-another-community.md). `mitigate` announced another community than it was given
+- [X-4003b](X-4003b-mitigate-started-with-a-refused-community.md). `mitigate` started with a community that GoBGP refuses
+- [C-3001](C-3001-a-lapsed-route-stayed-announced.md). A lapsed route stayed announced in an incident's record
+- [X-4007](X-4007-the-unit-opened-gobgps-api.md). The shipped unit started GoBGP with its API on every address
+- [X-4010](X-4010-flowspec-validation-was-not-mentioned.md). The guide omitted the check by which routers reject Flowspec rules
+- [X-4002](X-4002-one-cluster-resolved-anothers-alert.md). One cluster resolved another's alert at a shared Alertmanager
+- [X-4001](X-4001-a-group-of-alertmanagers-paged-again-and-again.md). A group of Alertmanagers paged again and again for one alert
+- [K-3009](K-3009-a-cut-off-file-pruned-the-rest.md). `query apply --prune` with a file that was cut off cancelled the rest
+- [U-3001](U-3001-apply-hid-unknown-labels.md). `query apply` hid that a query's filter matches nothing
+- [U-3002](U-3002-replacing-a-kept-query-shortened-the-bill.md). Replacing a kept query silently shortened the bill
+- [U-3003](U-3003-prune-cancelled-the-overview.md). `--prune` cancelled the overview
+- [U-3006](U-3006-a-deleted-threshold-changed-nothing.md). Deleting a threshold from a file changed nothing
 - [A-2](A-2-cancelled-queries-fill-the-heap.md). One operator's cancelled queries filled every coordinator's heap
 - [A-3](A-3-cost-of-nan-disables-admission.md). One query with tiny figures switched admission off for everyone
 - [A-4](A-4-backup-too-large-to-restore.md). A backup could be too large to restore

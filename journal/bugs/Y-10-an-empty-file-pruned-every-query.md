@@ -14,7 +14,7 @@ A file with no query was taken at its word.
 
 If `--prune` would cancel a query and a file has none, the run ends with exit code 2 before any change. A file that says `[]`, the empty list of JSON, still means none, as `rules: []` does in YAML. An option would have stayed in a pipeline's script, and guarded nothing.
 
-A file that is cut off between two queries cannot be told from an edited one. Only `--dry-run` shows that.
+A file that is cut off between two queries cannot be told from an edited one. [K-3009](K-3009-a-cut-off-file-pruned-the-rest.md) guards against its harm.
 
 ## Test
 

@@ -22,3 +22,7 @@ This fix refused a change that fits only after another in the same files, which 
 ## Test
 
 `RefusedChangesTest` has a refusal in the rehearsal, one in the batch of new queries, and one of a rule. Two tests of `CommandLineIT` asserted that the rest was changed, and now assert that it is not.
+
+## Still open
+
+A changed rule is now taken back too, and a rule for routes is [paused](../changing-rules.md) through a mixture of changes. A replaced query or destination still stays replaced after a later refusal, and an edit that is taken back was in force for an epoch. `RefusedChangesTest.aRefusalAfterAReplacementLeavesTheOldQueryStanding` is marked as expected to fail.

@@ -31,7 +31,7 @@
         <include>deploy/gobgp/*</include>
         <include>deploy/grafana/*</include>
         <include>deploy/sysctl/*</include>
-        <include>deploy/systemd/*</include>
+        <include>deploy/systemd/**</include>
         <include>lab/promises/PROMISES.md</include>
         <include>language/src/main/antlr4/**</include>
         <include>wire/src/main/protobuf/*</include>

@@ -44,13 +44,15 @@ const Shares = ({ name, breakdown }) => html`
   </section>
 `;
 
-/** Only a route that was announced has dropped anything. */
+/** Only a route that was announced has dropped anything, but an unconfirmed one may have. */
 function Response({ routes, truncated }) {
   const announced = routes.filter(({ state }) => state === 'announced');
+  const unconfirmed = routes.filter(({ state }) => state === 'unconfirmed');
   return html`
     <section>
       <h2>Mitigation</h2>
       ${announced.map(({ route, from, until }) => html`<p>A route to filter <code>${route}</code> was announced from ${timeOf(from)}${until ? ` to ${timeOf(until)}` : ', and still is'}.</p>`)}
+      ${unconfirmed.map(({ route, from, until }) => html`<p>From ${timeOf(from)}${until ? ` to ${timeOf(until)}` : ' until now'}, a route to filter <code>${route}</code> was asked for, but not confirmed.</p>`)}
       ${!announced.length && html`<p>This record has no route that was announced against it.</p>`}
       ${truncated && html`<p class="note">There may have been more routes than are listed.</p>`}
     </section>

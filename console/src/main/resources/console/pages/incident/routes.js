@@ -60,7 +60,7 @@ export function Mitigations({ incident, me }) {
           <div class="entry mitigation" key=${one.id}>
             <${RouteState} state=${one.state} />
             <code class="grow">${one.routes.join('; ') || one.key}</code>
-            ${one.state === 'unconfirmed' && html`<small>The destination ${one.destination} no longer confirms this route. Check that mitigate and gobgpd are running.</small>`}
+            ${one.state === 'unconfirmed' && html`<small>The destination ${one.destination} does not confirm that a BGP peer has this route. Check that mitigate and gobgpd are running, and that a session is established.</small>`}
             ${one.decision && html`<small>${one.decision} by ${one.decided_by}</small>`}
             ${one.trouble && html`<small>${one.trouble}</small>`}
             ${mayChange(me, one.owner) && html`<button onClick=${() => setSeen(one)}>${verbFor(one)}</button>`}

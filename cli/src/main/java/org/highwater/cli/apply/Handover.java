@@ -1,9 +1,6 @@
 package org.highwater.cli.apply;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.highwater.cli.exit.CommandException;
@@ -25,9 +22,6 @@ public final class Handover {
   private final Query query;
   private final long fromEpoch;
 
-  /** With the first epoch of each. */
-  private final Map<JsonNode, Long> rulesForRoutes = new HashMap<>();
-
   private long watchedEpoch;
   private long raisedEpoch;
 
@@ -46,11 +40,7 @@ public final class Handover {
   public String add(JsonNode rule) {
     JsonNode saved = client.call(Request.post(RuleChanges.RULES, rule));
     long nextEpoch = saved.path("next_epoch").asLong();
-    if (saved.has("wait_epochs")) {
-      nextEpoch = Math.min(nextEpoch, rulesForRoutes.getOrDefault(rule, nextEpoch));
-      rulesForRoutes.put(rule, nextEpoch);
-    }
-    long forEpochs = saved.path("wait_epochs").asLong(rule.path("for_epochs").asLong());
+    long forEpochs = rule.path("for_epochs").asLong();
     long fullEpoch = fromEpoch + query.windowEpochs() - 1;
     watchedEpoch = Math.max(watchedEpoch, Math.max(fromEpoch, nextEpoch) + forEpochs);
     raisedEpoch = Math.max(raisedEpoch, Math.max(fullEpoch, nextEpoch) + forEpochs);
@@ -59,8 +49,6 @@ public final class Handover {
 
   /** Takes how many alerts the old and the new rules have firing. */
   public void await(IntSupplier oldFiring, IntSupplier newFiring) {
-    // A narrower rule that was added since has lengthened their waits.
-    List.copyOf(rulesForRoutes.keySet()).forEach(this::add);
     // A key may not reach its threshold until the new window is full, and a share awaits every
     // switch once.
     long provedEpoch =

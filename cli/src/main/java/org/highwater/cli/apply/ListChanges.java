@@ -3,8 +3,11 @@ package org.highwater.cli.apply;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.cli.exit.CommandException;
@@ -12,7 +15,11 @@ import org.highwater.cli.print.Figures;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
+import org.highwater.coordinator.api.query.UnknownLabels;
 import org.highwater.coordinator.sheet.ListSheet;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.query.QueryRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +32,8 @@ public final class ListChanges {
 
   /** Those that a dry run would have saved. */
   private final Set<String> unsaved = new HashSet<>();
+
+  private final Map<String, Optional<PrefixList>> labelled = new HashMap<>();
 
   public ListChanges(HighwaterClient client, String owner, Manifest manifest, Report report) {
     this.client = client;
@@ -59,6 +68,7 @@ public final class ListChanges {
                 change.path("removed").asInt(),
                 change.path("relabelled").asInt(),
                 Figures.count(change.path("changed_values").asInt(), "limit", "limits")));
+    change.path("warnings").forEach(warning -> row.warn(warning.asText()));
     if (report.isDryRun()) {
       unsaved.add(name);
     } else {
@@ -67,6 +77,36 @@ public final class ListChanges {
       client.putList(name, sheet.entries(), sheet.columns());
       row.undoBy(() -> client.call(undo));
     }
+  }
+
+  /** What the query's filter names in vain, once the files' lists are saved. */
+  public List<String> warningsFor(QueryRequest query) {
+    return UnknownLabels.warningsFor(
+        query.draft(), name -> labelled.computeIfAbsent(name, this::labelsOf));
+  }
+
+  /** Empty for a list that does not exist, whose queries are refused. */
+  private Optional<PrefixList> labelsOf(String name) {
+    Map<String, String> entries = new HashMap<>();
+    if (manifest.lists.containsKey(name)) {
+      entries.putAll(manifest.lists.get(name).entries());
+    } else {
+      try {
+        client
+            .call(Request.get(path(name)))
+            .path("entries")
+            .forEachEntry((prefix, label) -> entries.put(prefix, label.asText()));
+      } catch (ProblemException absent) {
+        return Optional.empty();
+      }
+    }
+    Map<Prefix, String> labels = new HashMap<>();
+    entries.forEach(
+        (text, label) ->
+            Prefixes.parse(text)
+                .filter(any -> PrefixList.isLabel(label) && labels.size() < PrefixList.MAX_PREFIXES)
+                .ifPresent(prefix -> labels.put(prefix, label)));
+    return Optional.of(PrefixList.of(labels));
   }
 
   private Request restoring(String name) {

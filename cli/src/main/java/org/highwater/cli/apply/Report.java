@@ -62,6 +62,11 @@ public final class Report {
       }
     }
 
+    /** It is printed with the report, and changes no exit code. */
+    public void warn(String sentence) {
+      fields.withArrayProperty("warnings").add(sentence);
+    }
+
     /** Returns whether the steps went through. */
     public boolean attempt(Runnable steps) {
       if (!dryRun && !isAbandoned() && !fields.path("action").asText().equals("keep")) {
@@ -129,10 +134,25 @@ public final class Report {
     return rows.valueStream().anyMatch(row -> !row.path("action").asText().equals("keep"));
   }
 
-  /** If the run was abandoned, takes its changes back, the last one first. */
-  public void takeBack() {
+  /** Whether this thing is to be added, changed or removed. */
+  boolean changes(String kind, String name) {
+    return rows.valueStream()
+        .filter(row -> row.path("kind").asText().equals(kind))
+        .filter(row -> row.path("name").asText().equals(name))
+        .anyMatch(row -> !row.path("action").asText().equals("keep"));
+  }
+
+  public boolean hasRefusal() {
+    return exitCode != 0;
+  }
+
+  /**
+   * If the run was abandoned, takes its changes back, the last one first. Returns whether all is
+   * then as it was before the run.
+   */
+  public boolean takeBack() {
     if (!isAbandoned()) {
-      return;
+      return false;
     }
     boolean isWhole = true;
     for (Row row : reversible.reversed()) {
@@ -156,6 +176,7 @@ public final class Report {
             ? "Because of a refusal, nothing changes."
             : "Because of a refusal, the changes were taken back"
                 + (isWhole ? "." : ", except those marked stuck."));
+    return isWhole;
   }
 
   public boolean isDryRun() {
@@ -164,6 +185,13 @@ public final class Report {
 
   void note(String sentence) {
     output.note(sentence);
+  }
+
+  /** For a step that gets a row only if it is refused. */
+  void runUnlisted(String kind, String name, Runnable steps) {
+    if (add(kind, name, "keep", null).run(steps)) {
+      rows.remove(rows.size() - 1);
+    }
   }
 
   public Row add(String kind, String name, String action, @Nullable String id) {
@@ -178,6 +206,10 @@ public final class Report {
    * @param withKinds false leaves out that column, as for files of queries alone
    */
   public int print(boolean withKinds) {
+    for (JsonNode row : rows) {
+      String thing = row.path("kind").asText() + " " + row.path("name").asText();
+      row.path("warnings").forEach(warning -> output.note(thing + ": " + warning.asText()));
+    }
     output.table(json, rows, COLUMNS.subList(withKinds ? 0 : 1, COLUMNS.size()));
     return exitCode;
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,19 +15,21 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.cli.apply.Manifest.Rule;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.core.route.RouteAction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the destinations and the caller's alert rules match a {@link Manifest}. A rule is known by
- * its query and its destination. One whose settings change is added before the old one is removed,
- * and takes over the decisions on its routes. Applying again finishes an interrupted run.
+ * its query and its destination. Its settings change in place, so it keeps its alerts and the
+ * decisions on its routes. Applying again finishes an interrupted run.
  */
 public final class RuleChanges {
   static final String RULES = "/v1/alerts/rules";
@@ -39,6 +42,9 @@ public final class RuleChanges {
 
   /** By a destination's name, as they would be after the changes so far. */
   private final Map<String, String> kinds = new HashMap<>();
+
+  /** The destinations that announce routes, before or after the files' changes. */
+  private final Set<String> forRoutes = new HashSet<>();
 
   /** By name. One that was refused is absent, and one that a dry run would add has no id. */
   private final Map<String, Optional<String>> queryIds = new HashMap<>();
@@ -62,11 +68,12 @@ public final class RuleChanges {
   public void findQueries(
       Map<String, QueryRequest> wanted, Set<String> pruned, UnaryOperator<String> idOf) {
     wantedQueries = wanted;
-    if (!manifest.rules.isEmpty()) {
-      for (JsonNode each : client.call(Request.get(DESTINATIONS)).path("destinations")) {
-        kinds.put(each.path("name").asText(), each.path("kind").asText());
-      }
+    for (JsonNode each : client.call(Request.get(DESTINATIONS)).path("destinations")) {
+      kinds.put(each.path("name").asText(), each.path("kind").asText());
     }
+    kinds.forEach(this::noteIfForRoutes);
+    manifest.destinations.forEach(
+        (name, body) -> noteIfForRoutes(name, body.path("kind").asText()));
     for (Rule rule : manifest.rules) {
       if (!kinds.containsKey(rule.destination())
           && !manifest.destinations.containsKey(rule.destination())) {
@@ -141,14 +148,7 @@ public final class RuleChanges {
     List<Match> matches = new ArrayList<>();
     for (Rule rule : manifest.rules) {
       String query = queryIds.getOrDefault(rule.query(), Optional.empty()).orElse(null);
-      List<JsonNode> same =
-          take(
-              left,
-              query,
-              saved ->
-                  rule.settings()
-                      .propertyStream()
-                      .allMatch(field -> field.getValue().equals(saved.path(field.getKey()))));
+      List<JsonNode> same = take(left, query, saved -> isAsSaved(rule, saved));
       matches.add(
           new Match(rule, query, same.isEmpty() ? null : same.getFirst(), new ArrayList<>()));
     }
@@ -173,8 +173,9 @@ public final class RuleChanges {
     endings.forEach(Report.Row::finish);
     if (prunes) {
       for (JsonNode rule : left) {
-        String name = rule.path("query").asText() + " to " + rule.path("destination").asText();
-        report.add("rule", name, "remove", rule.path("id").asText()).prune(() -> remove(rule));
+        report
+            .add("rule", nameOf(rule), "remove", rule.path("id").asText())
+            .prune(() -> remove(rule));
       }
     }
   }
@@ -204,11 +205,131 @@ public final class RuleChanges {
       row.action("skip");
       row.detail("its query or its destination is not saved");
     } else if (!isKept) {
-      row.detail(
-          match.stale().isEmpty() ? null : "restarts " + String.join(", ", idsOf(match.stale())));
-      row.attempt(
-          report.isDryRun() ? () -> requireRoutes(match) : () -> add(match, pruned, row, endings));
+      Optional<JsonNode> changeable =
+          match.stale().stream()
+              .filter(saved -> match.same() == null)
+              .filter(saved -> saved.path("on_keys").equals(rule.settings().path("on_keys")))
+              .findFirst();
+      if (changeable.isPresent()) {
+        row.id(changeable.get().path("id").asText());
+        row.detail("changed in place");
+      } else if (!match.stale().isEmpty()) {
+        row.detail("restarts " + String.join(", ", idsOf(match.stale())));
+      }
+      if (report.isDryRun()) {
+        row.attempt(() -> requireRoutes(match));
+      } else if (changeable.isPresent()) {
+        row.attempt(() -> change(match, changeable.get(), row));
+      } else {
+        row.attempt(() -> add(match, pruned, row, endings));
+      }
     }
+  }
+
+  private void change(Match match, JsonNode saved, Report.Row row) {
+    client.call(Request.post(RULES, replacing(saved, match.rule().settings())));
+    row.undoBy(() -> client.call(Request.post(RULES, replacing(saved, saved))));
+    for (JsonNode other : match.stale()) {
+      if (!other.equals(saved)) {
+        row.isFinal();
+        remove(other);
+      }
+    }
+  }
+
+  /** The request that gives a saved rule these settings. */
+  static ObjectNode replacing(JsonNode saved, JsonNode settings) {
+    return settingsOf(settings)
+        .put("query", saved.path("query").asText())
+        .put("replaces", saved.path("id").asText());
+  }
+
+  private static ObjectNode settingsOf(JsonNode rule) {
+    return rule.<ObjectNode>deepCopy()
+        .retain("destination", "on_keys", "on_degraded", "for_epochs", "hold_down_epochs");
+  }
+
+  private static boolean isAsSaved(Rule rule, JsonNode saved) {
+    return rule.settings()
+        .propertyStream()
+        .allMatch(field -> field.getValue().equals(saved.path(field.getKey())));
+  }
+
+  static String nameOf(JsonNode saved) {
+    return saved.path("query").asText() + " to " + saved.path("destination").asText();
+  }
+
+  /**
+   * The settings with which a saved rule goes on to its query's replacement. A rule for routes has
+   * those of the files from the start, and none if they prune it.
+   */
+  public Optional<ObjectNode> settingsFor(JsonNode saved, String queryName, boolean prune) {
+    String destination = saved.path("destination").asText();
+    if (!forRoutes.contains(destination)) {
+      return Optional.of(settingsOf(saved));
+    }
+    Optional<String> query = Optional.of(saved.path("query").asText());
+    List<Rule> wanted =
+        manifest.rules.stream()
+            .filter(rule -> rule.destination().equals(destination))
+            .filter(
+                rule -> rule.query().equals(queryName) || query.equals(queryIds.get(rule.query())))
+            .toList();
+    if (wanted.isEmpty()) {
+      return prune && manifest.hasRules ? Optional.empty() : Optional.of(settingsOf(saved));
+    }
+    return Optional.of(
+        settingsOf(
+            wanted.stream().anyMatch(rule -> isAsSaved(rule, saved))
+                ? saved
+                : wanted.getFirst().settings()));
+  }
+
+  private void noteIfForRoutes(String destination, String kind) {
+    if (Stream.of(RouteAction.values()).anyMatch(action -> action.name().equalsIgnoreCase(kind))) {
+      forRoutes.add(destination);
+    }
+  }
+
+  /**
+   * The caller's rules for routes that depend on more than one of the things that a rehearsal found
+   * to change.
+   *
+   * @param edited the ids of the queries that are edited in place
+   */
+  public List<JsonNode> rulesToPause(Report rehearsal, Set<String> edited, boolean prune) {
+    List<JsonNode> rules = new ArrayList<>();
+    for (JsonNode rule : ownRules()) {
+      String destination = rule.path("destination").asText();
+      if (!forRoutes.contains(destination)) {
+        continue;
+      }
+      String id = rule.path("query").asText();
+      Query query = QueryJson.parse(client.query(id).json().path("query"));
+      Set<String> lists = new HashSet<>(query.listNames());
+      if (edited.contains(id) && wantedQueries.containsKey(query.name())) {
+        lists.addAll(wantedQueries.get(query.name()).draft().listNames());
+      }
+      boolean endsWithItsQuery = !edited.contains(id) && rehearsal.changes("query", query.name());
+      boolean changesItself =
+          settingsFor(rule, query.name(), prune)
+              .filter(settings -> settings.equals(settingsOf(rule)))
+              .isEmpty();
+      long changes =
+          lists.stream().filter(list -> rehearsal.changes("list", list)).count()
+              + (edited.contains(id) ? 1 : 0)
+              + (endsWithItsQuery || changesItself ? 1 : 0)
+              + (rehearsal.changes("destination", destination) ? 1 : 0);
+      if (changes > 1) {
+        rules.add(rule);
+      }
+    }
+    return rules;
+  }
+
+  /** Whether the files themselves say that this saved rule is to go. */
+  public boolean prunes(JsonNode saved) {
+    return manifest.hasRules && saved.path("owner").asText().equals(owner);
   }
 
   private void add(
@@ -282,6 +403,10 @@ public final class RuleChanges {
   }
 
   private List<JsonNode> ownRules() {
+    return ownRules(client, owner);
+  }
+
+  static List<JsonNode> ownRules(HighwaterClient client, String owner) {
     return client
         .call(Request.get(RULES))
         .path("rules")

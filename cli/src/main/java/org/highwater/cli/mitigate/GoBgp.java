@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A running {@code gobgpd}'s table, through the {@code gobgp} command. No shell reads a route. */
 record GoBgp(InetSocketAddress api) {
@@ -27,6 +28,12 @@ record GoBgp(InetSocketAddress api) {
 
   private static final JsonMapper JSON = new JsonMapper();
 
+  /** The words that name the speaker's own table. */
+  static final List<String> GLOBAL = List.of("global", "rib");
+
+  /** The last state of RFC 4271's machine, as GoBGP's API numbers them. */
+  private static final int ESTABLISHED = 6;
+
   private interface OutputReader {
     void read(InputStream output) throws IOException;
   }
@@ -35,31 +42,60 @@ record GoBgp(InetSocketAddress api) {
     List<String> words = new ArrayList<>(List.of("add"));
     words.addAll(route.words());
     words.addAll(attributes);
-    run(route.family(), words, TIMEOUT, InputStream::readAllBytes);
+    run(in(GLOBAL, route.family(), words), TIMEOUT, InputStream::readAllBytes);
   }
 
   void delete(Route route) throws IOException {
     List<String> words = new ArrayList<>(List.of("del"));
     words.addAll(route.words());
-    run(route.family(), words, TIMEOUT, InputStream::readAllBytes);
+    run(in(GLOBAL, route.family(), words), TIMEOUT, InputStream::readAllBytes);
   }
 
   void requireReply() throws IOException {
-    run("ipv4", List.of("summary"), TIMEOUT, InputStream::readAllBytes);
+    size("ipv4");
+  }
+
+  /** How many paths the family has, with those from peers. */
+  long size(String family) throws IOException {
+    return json(in(GLOBAL, family, List.of("summary"))).path("num_path").asLong();
+  }
+
+  /** For each established peer, the words that name what it has been sent: its Adj-RIB-Out. */
+  List<List<String>> sentTables() throws IOException {
+    return json(List.of("neighbor"))
+        .valueStream()
+        .map(peer -> peer.path("state"))
+        .filter(state -> state.path("session_state").asInt() == ESTABLISHED)
+        .map(state -> List.of("neighbor", state.path("neighbor_address").asText(), "adj-out"))
+        .toList();
+  }
+
+  private JsonNode json(List<String> words) throws IOException {
+    List<JsonNode> reply = new ArrayList<>();
+    run(
+        Stream.concat(words.stream(), Stream.of("--json")).toList(),
+        TIMEOUT,
+        output -> reply.add(JSON.readTree(output)));
+    return reply.getFirst();
+  }
+
+  private static List<String> in(List<String> table, String family, List<String> words) {
+    return Stream.of(table, List.of("-a", family), words).flatMap(List::stream).toList();
   }
 
   /**
    * The routes that the speaker itself originates, each with its attributes. The listing is read as
    * a stream, since peers may have sent the speaker a full table.
    *
+   * @param table {@link #GLOBAL}, or one of {@link #sentTables}
    * @param prefix none for the whole family, or the one to look up
    */
-  Map<Route, JsonNode> localRoutes(String family, List<String> prefix, Duration timeout)
-      throws IOException {
+  Map<Route, JsonNode> localRoutes(
+      List<String> table, String family, List<String> prefix, Duration timeout) throws IOException {
     List<String> words = new ArrayList<>(prefix);
     words.add("--json");
     Map<Route, JsonNode> routes = new HashMap<>();
-    run(family, words, timeout, output -> readListing(family, output, routes));
+    run(in(table, family, words), timeout, output -> readListing(family, output, routes));
     return routes;
   }
 
@@ -79,11 +115,9 @@ record GoBgp(InetSocketAddress api) {
     }
   }
 
-  private void run(String family, List<String> words, Duration timeout, OutputReader reader)
-      throws IOException {
+  private void run(List<String> words, Duration timeout, OutputReader reader) throws IOException {
     List<String> command =
         new ArrayList<>(List.of("gobgp", "-u", api.getHostString(), "-p", "" + api.getPort()));
-    command.addAll(List.of("global", "rib", "-a", family));
     command.addAll(words);
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     var ended =

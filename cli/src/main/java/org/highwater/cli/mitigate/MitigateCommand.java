@@ -146,7 +146,7 @@ public final class MitigateCommand implements Callable<Integer> {
             new GoBgp(Addresses.hostAndPort(gobgp)),
             action,
             OwnRoutes.markOf(owner, address.getPort()),
-            this::attributesOf);
+            attributes()::of);
     RouteLeases leases =
         new RouteLeases(policy(), mostRoutes, announce ? routes : Speaker.SILENT, this::log);
 
@@ -169,7 +169,7 @@ public final class MitigateCommand implements Callable<Integer> {
 
   /** Names every option to change at once, so that one more start is enough. */
   private void requireSafeOptions(InetSocketAddress address) {
-    List<String> changes = new ArrayList<>();
+    List<String> changes = new ArrayList<>(attributes().mistakes());
     if (action == null || allowedFile == null || owner == null || tokenFile == null) {
       changes.add("give all of --action, --allow, --owner and --bearer-token-file");
     }
@@ -223,14 +223,11 @@ public final class MitigateCommand implements Callable<Integer> {
     return rateLimitMbps == null ? 0 : Math.round(rateLimitMbps * 1e6 / Byte.SIZE);
   }
 
-  private List<String> attributesOf(Route route) {
-    boolean isBlackhole = action == RouteAction.BLACKHOLE;
-    String usual = isBlackhole ? "65535:666,no-export" : "no-export";
-    String community = communities == null ? usual : String.join(",", communities);
-    String nextHop = route.family().equals("ipv6") ? nextHopV6 : nextHopV4;
-    return isBlackhole
-        ? List.of("nexthop", nextHop, "community", community)
-        : List.of("community", community);
+  private RouteAttributes attributes() {
+    List<String> usual =
+        action == RouteAction.BLACKHOLE ? List.of("65535:666", "no-export") : List.of("no-export");
+    return new RouteAttributes(
+        action, communities == null ? usual : communities, nextHopV4, nextHopV6);
   }
 
   private void stop(AlertPort server, RouteLeases leases) {

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.core.route.RouteMatch;
 import org.highwater.core.route.RouteRefusedException;
 import org.highwater.state.message.RouteReport;
@@ -90,6 +91,8 @@ final class RouteLeases {
               .propertyStream()
               // An edit may rename a query while its alerts fire.
               .filter(label -> !label.getKey().equals("query_name"))
+              // A restored cluster takes over the leases of the one before.
+              .filter(label -> !label.getKey().equals(WebhookClient.CLUSTER_LABEL))
               .collect(Collectors.toMap(Map.Entry::getKey, label -> label.getValue().asText()));
       Instant end = Instant.parse(alert.path("endsAt").asText());
       // What an alert asks for changes with its query's filter, so it gives up what it had.
@@ -138,12 +141,19 @@ final class RouteLeases {
       if (announced.add(route)) {
         log.accept("announcing " + route);
       }
-      if (!speaker.announce(route)) {
-        announced.remove(route);
-        String reason = "somebody else announces it at this speaker: " + route;
-        renewed.getOrDefault(route, List.of()).forEach(incident -> outcomes.put(incident, reason));
-        log.accept("left alone, since " + reason);
+    }
+    Set<Route> others = speaker.announce(renewed.keySet());
+    Set<Route> sent = speaker.sent(renewed.keySet());
+    for (Lease lease : asked.values()) {
+      if (lease.isGranted && !speaker.equals(Speaker.SILENT) && !sent.containsAll(lease.routes)) {
+        outcomes.put(lease.note("incident"), report(RouteReport.State.UNCONFIRMED, lease.routes));
       }
+    }
+    for (Route route : others) {
+      announced.remove(route);
+      String reason = "somebody else announces it at this speaker: " + route;
+      renewed.getOrDefault(route, List.of()).forEach(incident -> outcomes.put(incident, reason));
+      log.accept("left alone, since " + reason);
     }
     return outcomes;
   }
@@ -166,27 +176,20 @@ final class RouteLeases {
         routes.stream().map(Route::toString).toList());
   }
 
-  /** The announced routes that the speaker still has. One that has restarted has lost them. */
+  /** The routes that a peer has been sent. A speaker that has restarted has lost them. */
   synchronized List<String> standing() throws IOException {
-    List<String> standing = new ArrayList<>();
-    for (Route route : announced) {
-      if (speaker.holds(route)) {
-        standing.add(route.toString());
-      }
-    }
-    return standing;
+    return speaker.sent(announced).stream().map(Route::toString).toList();
   }
 
   /** Withdraws the routes that no alert asks for any more. */
   synchronized void expire(Instant now) throws IOException {
     leases.values().removeIf(lease -> !lease.end.isAfter(now));
-    Set<Route> wanted = wanted();
-    for (Route route : List.copyOf(announced)) {
-      if (!wanted.contains(route)) {
-        speaker.withdraw(route);
-        announced.remove(route);
-        log.accept("withdrew " + route);
-      }
+    Set<Route> ended = new HashSet<>(announced);
+    ended.removeAll(wanted());
+    if (!ended.isEmpty()) {
+      speaker.withdraw(ended);
+      announced.removeAll(ended);
+      ended.forEach(route -> log.accept("withdrew " + route));
     }
   }
 

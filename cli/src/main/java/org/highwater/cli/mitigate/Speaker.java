@@ -1,31 +1,35 @@
 package org.highwater.cli.mitigate;
 
 import java.io.IOException;
+import java.util.Set;
 
-/** This process's routes at a BGP speaker, which may have others. Each call may be repeated. */
+/**
+ * This process's routes at a BGP speaker, which may have others. Each call may be repeated, and
+ * takes all of a request's routes, so that the speaker's table is read once for them.
+ */
 interface Speaker {
   /** For a dry run. */
   Speaker SILENT =
       new Speaker() {
         @Override
-        public boolean announce(Route route) {
-          return true;
+        public Set<Route> announce(Set<Route> routes) {
+          return Set.of();
         }
 
         @Override
-        public void withdraw(Route route) {}
+        public void withdraw(Set<Route> routes) {}
 
         @Override
-        public boolean holds(Route route) {
-          return false;
+        public Set<Route> sent(Set<Route> routes) {
+          return Set.of();
         }
       };
 
-  /** Returns false, and changes nothing, if it would replace somebody else's route. */
-  boolean announce(Route route) throws IOException;
+  /** Returns those that it left out, since they would replace somebody else's routes. */
+  Set<Route> announce(Set<Route> routes) throws IOException;
 
-  void withdraw(Route route) throws IOException;
+  void withdraw(Set<Route> routes) throws IOException;
 
-  /** Whether the speaker has the route now, as this process's own. */
-  boolean holds(Route route) throws IOException;
+  /** Those that the speaker has as this process's own, and has sent to an established peer. */
+  Set<Route> sent(Set<Route> routes) throws IOException;
 }

@@ -91,6 +91,7 @@ public final class ListsCommand extends RemoteCommand {
       ListSheet sheet = ListSheet.read(TextFiles.open(file), Integer.MAX_VALUE);
       sheet.notes().forEach(output::note);
       JsonNode reply = client.putList(name, sheet.entries(), sheet.columns());
+      reply.path("warnings").forEach(warning -> output.note(warning.asText()));
       output.done(
           "Saved version %d of %s: %s with %s%s, in force from %s."
               .formatted(

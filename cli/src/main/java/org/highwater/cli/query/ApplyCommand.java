@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +14,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.cli.apply.Cancellations;
 import org.highwater.cli.apply.ListChanges;
 import org.highwater.cli.apply.Manifest;
 import org.highwater.cli.apply.Report;
 import org.highwater.cli.apply.RuleChanges;
+import org.highwater.cli.apply.RulePauses;
 import org.highwater.cli.input.TextFiles;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
@@ -71,6 +75,14 @@ final class ApplyCommand extends RemoteCommand {
       description = "Only say what would be done or refused; exit with 7 if there is any.")
   boolean dryRun;
 
+  @Option(
+      names = "--cancel",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description =
+          "The queries that may go though that ends a kept series, prunes an alert rule, or prunes most of your queries. '*' is any.")
+  List<String> mayCancel = List.of();
+
   /** A batch may have 2,000 queries and 4 MB. */
   private static final int BATCH_QUERIES = 500;
 
@@ -84,12 +96,20 @@ final class ApplyCommand extends RemoteCommand {
         Manifest.read(files.stream().filter(Manifest::isOne).toList(), environment());
     Wanted wanted = read(queryFiles, DeviceNames.of(client::deviceNames));
     Report report = new Report(output, true);
-    new Pass(client, manifest, wanted, report).run(prune && !queryFiles.isEmpty());
+    Pass rehearsal = new Pass(client, manifest, wanted, report);
+    rehearsal.run(prune && !queryFiles.isEmpty());
+    RulePauses pauses = new RulePauses(client, rehearsal.owner);
+    pauses.showLeftOver(report);
     if (!dryRun && report.differs() && !report.isAbandoned()) {
+      List<JsonNode> toPause = rehearsal.rules.rulesToPause(report, rehearsal.edited, prune);
       report = new Report(output, false);
+      pauses.pause(toPause, report);
       new Pass(client, manifest, wanted, report).run(prune && !queryFiles.isEmpty());
+      pauses.showLeftOver(report);
+      pauses.end(report, report.takeBack());
+    } else {
+      report.takeBack();
     }
-    report.takeBack();
     int exitCode = report.print(queryFiles.size() < files.size());
     return dryRun && report.differs() ? ExitCodes.ATTENTION : exitCode;
   }
@@ -116,6 +136,9 @@ final class ApplyCommand extends RemoteCommand {
     private final RuleChanges rules;
     private final DryRun forecast;
 
+    /** The ids of the queries that are edited in place. */
+    private final Set<String> edited = new HashSet<>();
+
     Pass(HighwaterClient client, Manifest manifest, Wanted wanted, Report report) {
       this.client = client;
       this.wanted = wanted.queries();
@@ -131,6 +154,8 @@ final class ApplyCommand extends RemoteCommand {
 
     void run(boolean prunesQueries) {
       Set<String> pruned = new TreeSet<>(prunesQueries ? standing.keySet() : Set.of());
+      pruned.removeIf(name -> standingAs(name).isEmpty());
+      int named = pruned.size();
       pruned.removeAll(wanted.keySet());
       if (!pruned.isEmpty() && !emptyFiles.isEmpty()) {
         throw QuerySources.malformed(
@@ -139,6 +164,9 @@ final class ApplyCommand extends RemoteCommand {
                     emptyFiles.getFirst(), Figures.count(pruned.size(), "query", "queries")));
       }
       rules.findQueries(wanted, pruned, name -> QueryNames.idOf(client, name));
+      if (report.isDryRun()) {
+        requireConsent(pruned, named);
+      }
 
       lists.save();
       List<Runnable> destinations = rules.planDestinations();
@@ -151,19 +179,64 @@ final class ApplyCommand extends RemoteCommand {
       rules.save(prune);
       pruned.stream().map(this::plan).forEach(step -> step.row().prune(() -> carryOut(step)));
       if (prune) {
-        standing.keySet().removeIf(name -> !wanted.containsKey(name) && !pruned.contains(name));
         lists.prune(
             wanted.values(),
-            standing.values().stream()
-                .flatMap(List::stream)
+            Stream.concat(wanted.keySet().stream(), pruned.stream())
+                .flatMap(name -> standingAs(name).stream())
                 .map(query -> query.path("id").asText())
                 .toList());
       }
     }
 
+    /** The overview's queries are the leader's to manage, whoever turned it on. */
+    private List<JsonNode> standingAs(String name) {
+      return standing.getOrDefault(name, List.of()).stream()
+          .filter(query -> !query.path("overview").asBoolean())
+          .toList();
+    }
+
+    /**
+     * A file that says {@code []} was not cut off.
+     *
+     * @param named how many of the caller's queries have names
+     */
+    private void requireConsent(Set<String> pruned, int named) {
+      Cancellations cancellations = new Cancellations(mayCancel);
+      boolean mayBeCutOff = !wanted.isEmpty();
+      if (mayBeCutOff && pruned.size() > Math.max(1, named / 2)) {
+        cancellations.note(pruned, "cancel %d of your %d queries".formatted(pruned.size(), named));
+      }
+      for (String name : standing.keySet()) {
+        if (!wanted.containsKey(name) && !pruned.contains(name)) {
+          continue;
+        }
+        Change change = Change.of(wanted.get(name), standingAs(name));
+        for (String id : change.endedSeries()) {
+          cancellations.note(List.of(name), "end the kept series of %s (%s)".formatted(name, id));
+        }
+        if (mayBeCutOff && pruned.contains(name)) {
+          change.staleRules(client).stream()
+              .filter(rule -> !rules.prunes(rule))
+              .forEach(rule -> cancellations.note(List.of(name), "end " + Change.describe(rule)));
+        }
+      }
+      cancellations.requireAllNamed();
+    }
+
     private Step plan(String name) {
-      Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
-      return new Step(name, change, report.add("query", name, change.action(), change.keptId()));
+      QueryRequest request = wanted.get(name);
+      Change change = Change.of(request, standingAs(name));
+      Report.Row row = report.add("query", name, change.action(), change.keptId());
+      if (change.isEdit()) {
+        edited.add(requireNonNull(change.keptId()));
+      }
+      if (request != null) {
+        lists.warningsFor(request).forEach(row::warn);
+      }
+      for (String id : change.endedSeries()) {
+        row.warn("Its series so far stays under the id %s, and not under its name.".formatted(id));
+      }
+      return new Step(name, change, row);
     }
 
     private void changeAll(List<Step> steps) {
@@ -183,7 +256,7 @@ final class ApplyCommand extends RemoteCommand {
       Report.Row row = step.row();
       row.detail(change.consequence(client, owner));
       if (!report.isDryRun()) {
-        row.id(change.carryOut(client, owner));
+        row.id(change.carryOut(client, owner, rule -> rules.settingsFor(rule, step.name(), prune)));
         if (change.staysInPlace()) {
           row.undoBy(() -> change.undoEdit(client));
         } else {

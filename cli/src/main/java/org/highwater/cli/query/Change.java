@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.highwater.cli.apply.Handover;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
@@ -29,24 +29,48 @@ import org.jspecify.annotations.Nullable;
 record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonNode> stale) {
   static Change of(@Nullable QueryRequest wanted, List<JsonNode> standing) {
     JsonNode kept =
-        find(standing, query -> isAsWanted(query, wanted))
+        standing.stream()
+            .filter(query -> isAsWanted(query, wanted))
+            .findFirst()
             .or(
                 () ->
-                    find(standing, query -> wanted != null && query.canBeEditedTo(wanted.draft())))
+                    standing.stream()
+                        .filter(
+                            query -> wanted != null && queryOf(query).canBeEditedTo(wanted.draft()))
+                        .findFirst())
             .orElse(null);
     return new Change(
         wanted, kept, standing.stream().filter(query -> !query.equals(kept)).toList());
   }
 
-  /** What the file leaves out stays as admission chose it. */
-  private static boolean isAsWanted(Query standing, @Nullable QueryRequest wanted) {
-    return wanted != null && wanted.completedLike(standing).equals(standing);
+  /** What the file leaves out stays as it is only if admission chose it. */
+  private static boolean isAsWanted(JsonNode standing, @Nullable QueryRequest wanted) {
+    if (wanted == null || !wanted.completedLike(queryOf(standing)).equals(queryOf(standing))) {
+      return false;
+    }
+    QueryRequest saved = requestOf(standing);
+    // A coordinator of 0.2.0 does not say what it chose.
+    return !standing.has("chosen")
+        || (saved.leavesThreshold() == wanted.leavesThreshold()
+            && saved.leavesEpsilon() == wanted.leavesEpsilon());
   }
 
-  private static Optional<JsonNode> find(List<JsonNode> standing, Predicate<Query> test) {
-    return standing.stream()
-        .filter(each -> test.test(QueryJson.parse(each.path("query"))))
-        .findFirst();
+  private static Query queryOf(JsonNode standing) {
+    return QueryJson.parse(standing.path("query"));
+  }
+
+  private static QueryRequest requestOf(JsonNode standing) {
+    List<String> chosen = standing.path("chosen").valueStream().map(JsonNode::asText).toList();
+    return new QueryRequest(
+        queryOf(standing), chosen.contains("threshold"), chosen.contains("epsilon"));
+  }
+
+  /** The ids of the queries that are to go, and that keep a series. */
+  List<String> endedSeries() {
+    return stale.stream()
+        .filter(query -> query.path("query").has("keep_days"))
+        .map(query -> query.path("id").asText())
+        .toList();
   }
 
   @Nullable String keptId() {
@@ -59,7 +83,7 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
   }
 
   boolean isEdit() {
-    return kept != null && !isAsWanted(QueryJson.parse(kept.path("query")), wanted);
+    return kept != null && !isAsWanted(kept, wanted);
   }
 
   /** Whether the one standing query is as wanted, or only needs an edit. */
@@ -73,9 +97,7 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
 
   void undoEdit(HighwaterClient client) {
     JsonNode before = requireNonNull(kept);
-    client.edit(
-        before.path("id").asText(),
-        QueryJson.patchTo(QueryRequest.of(QueryJson.parse(before.path("query")))));
+    client.edit(before.path("id").asText(), QueryJson.patchTo(requestOf(before)));
   }
 
   boolean isNeeded() {
@@ -118,9 +140,11 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
    * Returns the id of the query that now stands; null if none does.
    *
    * @param owner the caller's
+   * @param settingsOf gives the settings with which a rule goes on to a replacement, if it does
    * @throws CommandException if another owner has an alert rule on a query that is to be replaced
    */
-  @Nullable String carryOut(HighwaterClient client, String owner) {
+  @Nullable String carryOut(
+      HighwaterClient client, String owner, Function<JsonNode, Optional<ObjectNode>> settingsOf) {
     if (wanted == null) {
       staleIds().forEach(client::cancel);
       return null;
@@ -137,7 +161,7 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
       return id;
     }
     try {
-      moveRules(client, owner, id, fromEpoch);
+      moveRules(client, owner, id, fromEpoch, settingsOf);
     } catch (ProblemException | CommandException refusal) {
       if (kept == null) {
         client.cancel(id);
@@ -149,12 +173,17 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
   }
 
   /** Returns once the old queries can be cancelled with no epoch unanswered or unwatched. */
-  private void moveRules(HighwaterClient client, String owner, String id, long fromEpoch) {
+  private void moveRules(
+      HighwaterClient client,
+      String owner,
+      String id,
+      long fromEpoch,
+      Function<JsonNode, Optional<ObjectNode>> settingsOf) {
     Handover handover = new Handover(client, requireNonNull(wanted).draft(), fromEpoch);
     for (JsonNode rule : rulesToMove(client, owner)) {
-      ObjectNode copy = rule.deepCopy();
-      copy.retain("destination", "on_keys", "on_degraded", "for_epochs", "hold_down_epochs");
-      handover.add(copy.put("query", id).set("succeeds", rule.path("id")));
+      settingsOf
+          .apply(rule)
+          .ifPresent(copy -> handover.add(copy.put("query", id).set("succeeds", rule.path("id"))));
     }
     handover.await(() -> firingOn(client, staleIds()), () -> firingOn(client, List.of(id)));
     // Another owner may have added a rule meanwhile.
@@ -204,7 +233,7 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
     return rulesOn(client, queries).stream().mapToInt(rule -> rule.path("firing").asInt()).sum();
   }
 
-  private List<JsonNode> staleRules(HighwaterClient client) {
+  List<JsonNode> staleRules(HighwaterClient client) {
     return rulesOn(client, staleIds());
   }
 

@@ -48,22 +48,22 @@ class RouteLeasesTest {
     Speaker speaker =
         new Speaker() {
           @Override
-          public boolean announce(Route route) {
-            routes.add(route.toString());
-            return true;
+          public Set<Route> announce(Set<Route> added) {
+            added.forEach(route -> routes.add(route.toString()));
+            return Set.of();
           }
 
           @Override
-          public void withdraw(Route route) throws IOException {
+          public void withdraw(Set<Route> ended) throws IOException {
             if (speakerIsDown) {
               throw new IOException("down");
             }
-            routes.remove(route.toString());
+            ended.forEach(route -> routes.remove(route.toString()));
           }
 
           @Override
-          public boolean holds(Route route) {
-            return routes.contains(route.toString());
+          public Set<Route> sent(Set<Route> asked) {
+            return asked;
           }
         };
     return new RouteLeases(policy, 2, speaker, log::add);

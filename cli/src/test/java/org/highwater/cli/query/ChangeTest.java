@@ -13,6 +13,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.highwater.cli.exit.CommandException;
@@ -77,7 +78,7 @@ class ChangeTest {
               QueryRequest.of(WANTED),
               null,
               List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")))
-          .carryOut(client, "desk");
+          .carryOut(client, "desk", rule -> Optional.empty());
     } finally {
       server.stop(0);
     }

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A scripted coordinator, at which desk has q-1 with a blackhole rule. It refuses all the rest. */
 @Timeout(60)
@@ -45,6 +46,11 @@ class RefusedChangesTest {
   private static final String SHORT_OF = "{'verdict': 'does_not_fit', 'budget': '%s'}";
 
   private static final String ADDED = "{'status': 201, 'body': {'id': 'q-2', 'first_epoch': 10}}";
+
+  private static final String SETTINGS =
+      "'on_keys': true, 'on_degraded': true, 'for_epochs': 1, 'hold_down_epochs': 12";
+
+  private static final String LOWERED = named("floods").replace("100", "50");
 
   @TempDir Path directory;
   private final Map<String, String> replies =
@@ -68,6 +74,8 @@ class RefusedChangesTest {
   private final StringWriter printed = new StringWriter();
   private final Output output =
       new Output(Output.Format.JSON, new PrintWriter(printed), new PrintWriter(printed));
+  private final List<String> ruleBodies = new CopyOnWriteArrayList<>();
+  private List<String> mayCancel = List.of();
   private HttpServer server;
   private HighwaterClient client;
 
@@ -82,6 +90,9 @@ class RefusedChangesTest {
             changes.add(request);
           }
           bodies.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          if (request.equals("POST /v1/alerts/rules")) {
+            noteRule(bodies.getOrDefault(request, ""));
+          }
           if (request.equals("GET /v1/status")) {
             awaitedEpochs.incrementAndGet();
           }
@@ -96,6 +107,16 @@ class RefusedChangesTest {
     client =
         HighwaterClient.connect(
             List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "t");
+  }
+
+  private void noteRule(String body) {
+    ruleBodies.add(body);
+    if (body.contains("paused")) {
+      String state = body.contains("\"paused\":true") ? "'paused': true, 'state'" : "'state'";
+      replies.compute(
+          "GET /v1/alerts/rules",
+          (request, rules) -> rules.replaceFirst("('paused': true, )?'state'", state));
+    }
   }
 
   @AfterEach
@@ -124,6 +145,7 @@ class RefusedChangesTest {
     if (isRefused) {
       replies.put("POST /v1/queries/batch", "{'results': [{'status': 422, 'body': {}}]}");
     }
+    mayCancel = List.of("floods");
     apply("dst_ip", "renamed", false);
     assertThat(changes.contains("DELETE /v1/queries/q-1")).isNotEqualTo(isRefused);
   }
@@ -222,6 +244,7 @@ class RefusedChangesTest {
             .mapToObj(n -> query.formatted(n, prefixes).replace('\'', '"'))
             .collect(Collectors.joining(",", "[", "]"));
     replies.put("POST /v1/queries/batch", "{'results': " + Collections.nCopies(12, ADDED) + "}");
+    mayCancel = List.of("floods");
     assertThat(apply(file, false)).isZero();
     assertThat(changes).filteredOn("POST /v1/queries/batch"::equals).hasSize(2);
   }
@@ -282,14 +305,163 @@ class RefusedChangesTest {
   }
 
   @Test
-  void aRuleForRoutesStaysWhileItsSuccessorWaitsForNarrowerRules() throws IOException {
-    describeRule("'for_epochs': 1");
-    replies.put("POST /v1/alerts/rules", "{'next_epoch': 10, 'wait_epochs': 100}");
-    replies.put("GET /v1/status", "{'time_ms': %d}".formatted(Epochs.startMs(110) - 1_000));
-    long startNanos = System.nanoTime();
-    assertThat(apply("dst_ip/24", "floods", false)).isZero();
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThan(Duration.ofSeconds(1));
+  void aRulesSettingsChangeWithOneRequest() throws IOException {
+    describeRule(SETTINGS);
+    assertThat(applyWithRules(named("floods"), "{query: floods, to: bgp, hold_down: 30m}"))
+        .isZero();
+    assertThat(changes).containsExactly("POST /v1/alerts/rules");
+    assertThat(ruleBodies.getFirst())
+        .contains("\"replaces\":\"a-1\"", "\"hold_down_epochs\":360")
+        .doesNotContain("paused");
+  }
+
+  @Test
+  void aRuleForRoutesIsPausedWhileBothItAndItsQueryChange() throws IOException {
+    describeRule(SETTINGS);
+    allowEdits();
+    assertThat(applyWithRules(LOWERED, "{query: floods, to: bgp, for: 30s}")).isZero();
+    assertThat(changes)
+        .containsExactly(
+            "POST /v1/alerts/rules",
+            "PATCH /v1/queries/q-1",
+            "POST /v1/alerts/rules",
+            "POST /v1/alerts/rules");
+    assertThat(ruleBodies.getFirst()).contains("\"paused\":true");
+    assertThat(ruleBodies.getLast()).contains("\"paused\":false");
+  }
+
+  @Test
+  void aRuleThatIsToGoNeverReadsTheEditedQuery() throws IOException {
+    describeRule(SETTINGS);
+    allowEdits();
+    replies.put("DELETE /v1/alerts/rules/a-1", "{}");
+    assertThat(applyWithRules(LOWERED, "")).isZero();
+    assertThat(changes).startsWith("POST /v1/alerts/rules", "PATCH /v1/queries/q-1");
+    assertThat(ruleBodies.getFirst()).contains("\"paused\":true");
+  }
+
+  @Test
+  void anEditAlonePausesNoRule() throws IOException {
+    describeRule(SETTINGS);
+    allowEdits();
+    assertThat(applyWithRules(LOWERED, "{query: floods, to: bgp}")).isZero();
+    assertThat(changes).containsExactly("PATCH /v1/queries/q-1");
+  }
+
+  @Test
+  void aRefusedRunEndsItsPause() throws IOException {
+    describeRule(SETTINGS);
+    replies.put("POST /v1/queries/q-1/explain", "{'verdict': 'fits'}");
+    assertThat(applyWithRules(LOWERED, "{query: floods, to: bgp, for: 30s}")).isNotZero();
+    assertThat(ruleBodies).hasSize(2).last().asString().contains("\"paused\":false");
+  }
+
+  @Test
+  void theNextRunEndsThePauseOfAnInterruptedOne() throws IOException {
+    describeRule(SETTINGS + ", 'paused': true");
+    assertThat(applyWithRules(named("floods"), "{query: floods, to: bgp}")).isZero();
+    assertThat(ruleBodies).singleElement().asString().contains("\"paused\":false");
+  }
+
+  @Test
+  void aReplacedQuerysRuleForRoutesHasTheFilesSettingsFromItsStart() throws IOException {
+    describeRule(SETTINGS);
+    replies.put("GET /v1/status", "{'time_ms': 9000000}");
+    replies.put("GET /v1/queries/q-2", FLOODS.replace("q-1", "q-2"));
+    applyWithRules(
+        named("floods").replace("dst_ip", "dst_ip/24"), "{query: floods, to: bgp, for: 30s}");
+    assertThat(ruleBodies.getFirst()).contains("\"query\":\"q-2\"", "\"for_epochs\":6");
+  }
+
+  @Test
+  void aFileThatMayBeCutOffPrunesNeitherMostQueriesNorARuleUnlessTheyAreNamed() throws IOException {
+    String queries = FLOODS + ", " + savedAs("q-2", "b") + ", " + savedAs("q-3", "c");
+    replies.put("GET /v1/queries", "{'queries': [" + queries + "]}");
+    assertThatThrownBy(() -> apply(named("floods"), false))
+        .hasMessageContaining("cancel 2 of your 3 queries");
+    assertThatThrownBy(() -> apply(named("b") + named("c"), false))
+        .hasMessageContaining("end desk's alert rule a-1");
+    assertThat(changes).isEmpty();
+
+    assertThat(apply(named("floods") + named("c"), false)).isZero();
+    assertThat(changes).containsExactly("DELETE /v1/queries/q-2");
+  }
+
+  @Test
+  void aKeptSeriesEndsOnlyIfItsQueryIsNamed() throws IOException {
+    String kept = FLOODS.replace("'epsilon'", "'keep_days': 40, 'epsilon'");
+    replies.put("GET /v1/queries", "{'queries': [" + kept + "]}");
+    replies.put("GET /v1/alerts/rules", "{'rules': []}");
+    replies.put("GET /v1/status", "{'time_ms': 9000000}");
+    String longer = named("floods").replace("NAMED", "KEEP 90d NAMED");
+    assertThatThrownBy(() -> apply(longer, false)).hasMessageContaining("series of floods (q-1)");
+    assertThat(changes).isEmpty();
+
+    mayCancel = List.of("floods");
+    assertThat(apply(longer, false)).isZero();
+    assertThat(printed.toString()).contains("stays under the id q-1");
+  }
+
+  @Test
+  void theOverviewIsNotPruned() throws IOException {
+    String panel = savedAs("q-2", "overview-bits").replace("'owner'", "'overview': true, 'owner'");
+    replies.put("GET /v1/queries", "{'queries': [" + FLOODS + ", " + panel + "]}");
+    assertThat(apply(named("floods"), false)).isZero();
+    assertThat(changes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {"[], true", "['threshold'], false"})
+  void aThresholdThatLeavesTheFileIsChosenUnlessItWasAlready(String chosen, boolean isEdited)
+      throws IOException {
+    String saved = FLOODS.replace("'owner'", "'chosen': " + chosen + ", 'owner'");
+    replies.put("GET /v1/queries", "{'queries': [" + saved + "]}");
+    allowEdits();
+    assertThat(apply("SELECT dst_ip BY SUM(bytes) WITHIN 10% NAMED 'floods'", false)).isZero();
+    assertThat(bodies.getOrDefault("PATCH /v1/queries/q-1", "").contains("\"threshold\":null"))
+        .isEqualTo(isEdited);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"New, true", "new, false"})
+  void aLabelThatTheFilesListLacksIsWarnedOf(String label, boolean warns) throws IOException {
+    String query = named("a").replace("HAVING", "WHERE dst_ip@peers = '" + label + "' HAVING");
+    assertThat(applyWithList("add", query, "")).isZero();
+    assertThat(printed.toString().contains("query a: The list peers has no label"))
+        .isEqualTo(warns);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Y-5: a refusal that comes after a query's replacement does not take that back",
+      withExceptions = AssertionError.class)
+  void aRefusalAfterAReplacementLeavesTheOldQueryStanding() throws IOException {
+    replies.put("GET /v1/alerts/rules", "{'rules': []}");
+    replies.put("GET /v1/status", "{'time_ms': 9000000}");
+    replies.put("POST /v1/queries/batch", "{'results': [{'status': 422, 'body': {}}]}");
+    apply(named("floods").replace("dst_ip", "src_ip") + named("a"), false);
+    assertThat(changes).doesNotContain("DELETE /v1/queries/q-1");
+  }
+
+  private static String savedAs(String id, String name) {
+    return FLOODS.replace("q-1", id).replace("floods", name);
+  }
+
+  private void allowEdits() {
+    replies.put("POST /v1/queries/q-1/explain", "{'verdict': 'fits'}");
+    replies.put("PATCH /v1/queries/q-1", "{'id': 'q-1', 'version': 2, 'from_epoch': 10}");
+  }
+
+  private int applyWithRules(String queries, String rules) throws IOException {
+    ApplyCommand apply = new ApplyCommand();
+    apply.files =
+        List.of(
+            Files.writeString(directory.resolve("queries"), queries),
+            Files.writeString(directory.resolve("a.yaml"), "rules: [" + rules + "]"));
+    apply.prune = true;
+    return apply.run(client, output);
   }
 
   private void describeRule(String fields) {
@@ -327,6 +499,7 @@ class RefusedChangesTest {
     apply.files = List.of(Files.writeString(directory.resolve("queries"), text));
     apply.prune = true;
     apply.dryRun = dryRun;
+    apply.mayCancel = mayCancel;
     return apply.run(client, output);
   }
 }

@@ -163,6 +163,7 @@ final class AlertTracker {
     if (!rule.getOnKeys()
         || !hasLasted(notice.epoch(), notice.epoch())
         || notice.epoch() < nextEpoch
+        || isPausedIn(notice.epoch())
         || tracks.containsKey(condition)
         || room() <= 0) {
       return Optional.empty();
@@ -584,8 +585,14 @@ final class AlertTracker {
     return keys.of(listed.key());
   }
 
+  private boolean isPausedIn(long epoch) {
+    return rule.getRaisesFromEpoch() != 0 && epoch < rule.getRaisesFromEpoch();
+  }
+
   private boolean isProved(ListedKey listed, Answer answer) {
-    return !mayBeFarBelowThreshold(listed, answer) && evidence.holdsForWholeNetwork(listed, answer);
+    return !isPausedIn(answer.epoch())
+        && !mayBeFarBelowThreshold(listed, answer)
+        && evidence.holdsForWholeNetwork(listed, answer);
   }
 
   /** A degraded answer also lists keys that the query, at the accuracy it asked for, rules out. */

@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -18,15 +17,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
-import org.highwater.core.query.QueryRequest;
-import org.highwater.core.route.RouteAction;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.alert.Destination;
-import org.highwater.state.alert.RuleOwnership;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
@@ -36,7 +31,6 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.FormerWebhook;
-import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.process.RepeatedFailures;
 import org.jspecify.annotations.Nullable;
@@ -255,27 +249,12 @@ public final class Alerter implements AutoCloseable {
 
   /** An alert is judged by the version of its query that last listed its key. */
   private List<String> hazardsOf(Alert alert) {
-    StoredQuery stored = state.queries().find(alert.rule().getQuery()).orElse(null);
-    if (stored == null || !alert.isAboutKey()) {
+    if (!alert.isAboutKey()) {
       return List.of();
     }
-    Optional<AlertDestination> mitigate =
-        state
-            .alerts()
-            .destination(alert.rule().getDestination())
-            .filter(AlertState::announcesRoutes);
-    if (mitigate.isPresent()) {
-      // Its rules were checked when they were added.
-      return List.of();
-    }
-    QueryRequest request = stored.versionAt(alert.track().getListedEpoch()).request();
-    List<String> owners =
-        RuleOwnership.objections(
-            alert.rule().getOwner(),
-            stored.owner(),
-            request.draft(),
-            state.queries().lists()::find);
-    return Stream.concat(RouteAction.hazardsOf(request).stream(), owners.stream()).toList();
+    return state
+        .routeRules(IllegalStateException::new)
+        .hazardsOf(alert.rule(), alert.track().getListedEpoch());
   }
 
   /** An operator may be waiting to see these. */

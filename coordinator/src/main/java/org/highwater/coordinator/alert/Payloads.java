@@ -189,11 +189,17 @@ public final class Payloads {
             .put("rate_unit", Rates.unit(measure.kind()));
   }
 
-  /** For {@code POST /api/v2/alerts}, which takes alerts with equal labels to be one. */
+  /**
+   * For {@code POST /api/v2/alerts}, which takes alerts with equal labels to be one.
+   *
+   * @param isShared whether other clusters may send there too. A route's lease has no label for its
+   *     cluster, so that a restored cluster can end it
+   */
   static JsonNode alertmanager(
       List<Alert> alerts,
       Map<Integer, String> deviceNames,
       String cluster,
+      boolean isShared,
       Function<Alert, List<String>> hazards,
       long nowMs) {
     ArrayNode list = JsonNodeFactory.instance.arrayNode();
@@ -202,9 +208,12 @@ public final class Payloads {
       ObjectNode labels =
           json.putObject("labels")
               .put("alertname", alertName(alert.track().getKind()))
-              .put("rule", AlertState.idOf(alert.rule().getNumber()))
+              .put("rule", AlertState.idOf(AlertState.labelledNumberOf(alert.rule())))
               .put("owner", alert.rule().getOwner())
               .put("query", alert.queryId());
+      if (isShared) {
+        labels.put(WebhookClient.CLUSTER_LABEL, cluster);
+      }
       if (!alert.nameWhenFired().isEmpty()) {
         labels.put("query_name", alert.nameWhenFired());
       }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.route.RouteEvidence;
+import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -113,8 +114,14 @@ final class RuleOutbox {
   boolean hasFreedRoute() {
     Map<String, RouteReport> now = requireNonNull(afterAlerts).getRoutesMap();
     return delivered(alerts.getFirst().rule()).getRoutesMap().entrySet().stream()
-        .filter(before -> before.getValue().getState() == RouteReport.State.ANNOUNCED)
-        .anyMatch(before -> !before.getValue().equals(now.get(before.getKey())));
+        .filter(before -> RouteWatch.wasAnnounced(before.getValue()))
+        .anyMatch(
+            before -> {
+              RouteReport after = now.get(before.getKey());
+              return after == null
+                  || !RouteWatch.wasAnnounced(after)
+                  || !after.getRoutesList().equals(before.getValue().getRoutesList());
+            });
   }
 
   /** The destination may now have room for the routes that it has refused. */
@@ -271,13 +278,22 @@ final class RuleOutbox {
     AlertProgress told = delivered(rule);
     Set<String> leased =
         told.getTracksList().stream()
-            .filter(track -> track.getFiring() && !told.containsRefusals(track.getKey()))
+            .filter(track -> track.getFiring() && hasLease(told, track.getKey()))
             .map(track -> Alert.incident(rule, track))
             .collect(Collectors.toSet());
     return follower.firing().stream()
         .filter(alert -> !leased.contains(alert.incident()) || isUnseenSinceAGap(alert))
         .filter(Alert::isAboutKey)
         .toList();
+  }
+
+  /** A dry run, or a wait for approval, has dropped nothing that a hold-down would have to keep. */
+  private static boolean hasLease(AlertProgress told, String key) {
+    RouteReport.State routes =
+        told.getRoutesOrDefault(key, RouteReport.getDefaultInstance()).getState();
+    return !told.containsRefusals(key)
+        && routes != RouteReport.State.DRY_RUN
+        && routes != RouteReport.State.AWAITING_APPROVAL;
   }
 
   /**
@@ -290,7 +306,9 @@ final class RuleOutbox {
     for (Alert alert : unleased) {
       int holdDown = alert.rule().getHoldDownEpochs();
       int patient = Math.max(holdDown, LONG_ENDED_EPOCHS);
-      if (to.routes().isEmpty()
+      boolean isForAPerson =
+          to.routes().isEmpty() && !delivered(alert.rule()).containsRoutes(alert.track().getKey());
+      if (isForAPerson
           ? follower.hasBeenGoneFor(patient, patient, alert.track(), present)
           : follower.hasBeenGoneFor(
               Math.min(holdDown, LONG_ENDED_EPOCHS), 1, alert.track(), present)) {

@@ -32,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.json.QueryJson;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.message.AlertDestination;
@@ -50,6 +51,9 @@ public final class WebhookClient {
 
   /** Where {@code mitigate} lists the routes of its own that its BGP speaker holds. */
   public static final String ROUTES_PATH = "/routes";
+
+  /** Keeps clusters' alerts apart at one Alertmanager. Plain {@code cluster} is often taken. */
+  public static final String CLUSTER_LABEL = "highwater_cluster";
 
   /** A request has about 900 alerts at most, and a reason is one sentence. */
   private static final int MAX_REFUSALS_BYTES = 1 << 20;
@@ -73,6 +77,16 @@ public final class WebhookClient {
       boolean wasTooLarge,
       Map<String, String> refusals,
       Map<String, RouteReport> routes) {
+    Result withLeasesEndingAt(long endMs) {
+      Map<String, RouteReport> leased = new HashMap<>(routes);
+      leased.replaceAll(
+          (incident, report) ->
+              RouteWatch.wasAnnounced(report)
+                  ? report.toBuilder().setLeaseEndMs(endMs).build()
+                  : report);
+      return new Result(trouble, wasTooLarge, refusals, leased);
+    }
+
     static Result failed(String trouble) {
       return failed(trouble, false);
     }
@@ -133,21 +147,25 @@ public final class WebhookClient {
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
     String leasesUrl = urlOf(to, "/api/v2/alerts");
     long leasedAtMs = nowMs + votersAheadMs.getAsLong();
-    return switch (Destination.of(to)) {
-      case Destination.Webhook _ ->
-          post(to, to.getUrl(), Payloads.webhook(alerts, deviceNames, cluster.get()));
-      // It may really be `highwater mitigate`, whose rules the API has then not checked.
-      case Destination.Alertmanager _ ->
-          post(
-              to,
-              leasesUrl,
-              Payloads.alertmanager(alerts, deviceNames, cluster.get(), hazards, leasedAtMs));
-      case Destination.Mitigator _ ->
-          postOnceItReplies(
-              to,
-              leasesUrl,
-              Payloads.alertmanager(alerts, deviceNames, cluster.get(), hazards, leasedAtMs));
-    };
+    CompletableFuture<Result> sent =
+        switch (Destination.of(to)) {
+          case Destination.Webhook _ ->
+              post(to, to.getUrl(), Payloads.webhook(alerts, deviceNames, cluster.get()));
+          // It may really be `highwater mitigate`, whose rules the API has then not checked.
+          case Destination.Alertmanager _ ->
+              post(
+                  to,
+                  leasesUrl,
+                  Payloads.alertmanager(
+                      alerts, deviceNames, cluster.get(), true, hazards, leasedAtMs));
+          case Destination.Mitigator _ ->
+              postOnceItReplies(
+                  to,
+                  leasesUrl,
+                  Payloads.alertmanager(
+                      alerts, deviceNames, cluster.get(), false, hazards, leasedAtMs));
+        };
+    return sent.thenApply(result -> result.withLeasesEndingAt(nowMs + Payloads.LEASE_MS));
   }
 
   /** Tells a webhook that the alerts of every former cluster are over. */

@@ -100,7 +100,10 @@ final class KnownAlerts {
         .forEach(
             (key, report) -> {
               boolean isWithdrawn = report.getState() == RouteReport.State.WITHDRAWN;
-              IncidentRoute.Builder route = IncidentRoute.newBuilder().setState(report.getState());
+              IncidentRoute.Builder route =
+                  IncidentRoute.newBuilder()
+                      .setState(report.getState())
+                      .setLeaseEndMs(report.getLeaseEndMs());
               decisions.stream()
                   .filter(
                       decision ->

@@ -246,7 +246,15 @@ final class LiveIncident {
       }
       open |= alert.getResolvedEpoch() == 0 && (isSeen || !alert.getIndirect());
       if (alert.getResolvedEpoch() == resolvedEpoch) {
-        known.routesOf(name).forEach(route -> routes.putIfAbsent(textAndStateOf(route), route));
+        known.routesOf(name).stream()
+            .filter(route -> !hasLapsed(route, nowMs))
+            .forEach(
+                route ->
+                    routes.merge(
+                        textAndStateOf(route),
+                        route,
+                        BinaryOperator.maxBy(
+                            Comparator.comparingLong(IncidentRoute::getLeaseEndMs))));
       }
     }
     if (open != isOpen()) {
@@ -260,15 +268,26 @@ final class LiveIncident {
     }
     for (int i = 0; i < record.getRoutesCount(); i++) {
       IncidentRoute held = record.getRoutes(i);
-      if (held.getUntilMs() == 0 && routes.remove(textAndStateOf(held)) == null) {
-        record.setRoutes(i, held.toBuilder().setUntilMs(nowMs));
+      if (held.getUntilMs() == 0 && hasLapsed(held, nowMs)) {
+        record.setRoutes(i, held.toBuilder().setUntilMs(held.getLeaseEndMs()));
+      } else if (held.getUntilMs() == 0) {
+        IncidentRoute present = routes.remove(textAndStateOf(held));
+        record.setRoutes(
+            i,
+            present == null
+                ? held.toBuilder().setUntilMs(nowMs)
+                : held.toBuilder().setLeaseEndMs(present.getLeaseEndMs()));
       }
     }
     routes.values().forEach(route -> addRoute(route.toBuilder().setFromMs(nowMs).build()));
   }
 
+  private static boolean hasLapsed(IncidentRoute route, long nowMs) {
+    return route.getLeaseEndMs() != 0 && route.getLeaseEndMs() <= nowMs;
+  }
+
   private static IncidentRoute textAndStateOf(IncidentRoute route) {
-    return route.toBuilder().clearFromMs().clearDecidedBy().build();
+    return route.toBuilder().clearFromMs().clearDecidedBy().clearLeaseEndMs().build();
   }
 
   /** The present state of a route matters more than its oldest, which makes room for it. */

@@ -2,6 +2,7 @@ package org.highwater.coordinator.maintenance;
 
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
@@ -18,6 +19,10 @@ public final class LeaderEdits {
       StoredQuery stored, Query edited, Verdict.Admitted verdict, double share) {
     Command.Builder edit =
         AdmissionCodec.edit(stored.planned(), AdmissionCodec.submit(edited, verdict, "", share));
+    QueryRequest before = stored.newest().request();
+    boolean isChosen =
+        before.leavesThreshold() || !edited.threshold().equals(before.draft().threshold());
+    AdmissionCodec.notingChoices(edit, new QueryRequest(edited, isChosen, before.leavesEpsilon()));
     return Command.newBuilder()
         .setCaller(CommandSubmitter.TERMS)
         .setAwaitsSwitches(true)

@@ -59,7 +59,8 @@ public final class RouteWatch {
     byDestination.clear();
   }
 
-  private static boolean wasAnnounced(RouteReport report) {
+  /** Whether the speaker was given the routes, so that they may stand. */
+  public static boolean wasAnnounced(RouteReport report) {
     return report.getState() == RouteReport.State.ANNOUNCED
         || report.getState() == RouteReport.State.UNCONFIRMED;
   }

@@ -520,6 +520,8 @@ paths:
                 for_epochs: {type: integer, minimum: 1, default: 1}
                 hold_down_epochs: {type: integer, minimum: 1, default: 12}
                 succeeds: {type: string, description: "A rule that this one is about to replace. Approvals and withdrawals of its routes hold for this one's too."}
+                replaces: {type: string, description: "A standing rule with this query, destination and on_keys. It takes these settings in one change, and keeps its id, its alerts and the decisions on its routes."}
+                paused: {type: boolean, description: "With replaces. True keeps the firing alerts, but raises no other key. False raises keys again, from the epoch in which all changes to the query and its lists hold."}
       responses:
         "201":
           description: Saved.
@@ -725,6 +727,7 @@ paths:
                   changed_values: {type: integer, description: In its columns.}
                   examples: {type: array, description: Up to five prefixes of each kind., items: {type: object, properties: {prefix: {type: string}, was: {type: [string, "null"]}, label: {type: [string, "null"]}}}}
                   unknown_labels: {type: array, items: {type: string}}
+                  warnings: {type: array, items: {type: string}, description: The standing queries that filter on a label which would go.}
                   notes: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/devices:
@@ -1555,6 +1558,7 @@ components:
           type: integer
           description: Earlier epochs' alerts are queued or delivered. Saved once a minute while nothing changes.
         firing: {type: integer, description: How many of its alerts are firing.}
+        paused: {type: boolean, description: Present while it raises no new key.}
         queued: {type: integer, description: How many of its alerts wait for its webhook to accept them.}
         unsafe: {type: string, description: "Why this rule of an earlier release, which announces routes, would be refused now."}
         trouble: {type: string, description: "Why delivery is stuck, if it is."}
@@ -1671,6 +1675,8 @@ components:
       properties:
         version: {type: integer, description: "1, and one more with each edit."}
         from_epoch: {type: integer, description: This version's first epoch.}
+        chosen: {type: array, items: {enum: [threshold, epsilon]}, description: "Not in the 201: what of the newest version admission chose."}
+        overview: {type: boolean, description: Present if it feeds the overview.}
         ok_from_epoch: {$ref: "#/components/schemas/OkFromEpoch"}
         versions:
           type: array
@@ -1812,6 +1818,7 @@ components:
         entries: {type: object, additionalProperties: {type: string}, description: Only when one list is asked for.}
         column_names: {type: array, items: {type: string}}
         columns: {$ref: "#/components/schemas/Columns"}
+        warnings: {type: array, items: {type: string}, description: "Only in the reply to a PUT: the standing queries that filter on a label which has gone."}
         unknown_labels: {type: array, items: {type: string}, description: "Only in the reply to a PUT: up to 20 labels whose values were left out, since no entry has them."}
         notes: {type: array, items: {type: string}, description: "Only in the reply to a PUT of CSV: why columns were left out, and labels that look alike."}
     Columns:

@@ -316,7 +316,7 @@ final class ModelRoutes implements AutoCloseable {
   private WebhookClient.Result mitigate(AlertRule rule, List<Alert> alerts) {
     Map<String, RouteReport> reports = new HashMap<>();
     for (JsonNode alert :
-        Payloads.alertmanager(alerts, Map.of(), "", _ -> List.of(), replica.nowMs)) {
+        Payloads.alertmanager(alerts, Map.of(), "", false, _ -> List.of(), replica.nowMs)) {
       String key = alert.at("/labels/dst_ip").asText();
       if (key.isEmpty()) {
         continue;

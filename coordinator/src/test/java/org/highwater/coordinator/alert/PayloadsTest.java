@@ -41,7 +41,7 @@ class PayloadsTest {
 
     String body =
         Payloads.alertmanager(
-                alerts, Map.of(1_000_000, list), "0".repeat(16), alert -> List.of(), 1)
+                alerts, Map.of(1_000_000, list), "0".repeat(16), true, alert -> List.of(), 1)
             .toString();
     assertThat(body.getBytes(UTF_8).length).isLessThan(6 << 20);
   }

@@ -15,8 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.highwater.coordinator.alert.Alerter;
-import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.alert.RouteRules;
 import org.highwater.state.machine.Samples;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Caller;
@@ -183,7 +183,7 @@ class RouteRulesTest extends TwoNodes {
     assertThat(edit(bob, "q-2", "\"name\": \"other\"").status()).isEqualTo(200);
     assertThat(putList(bob, "192.0.2.0/25").status()).isEqualTo(200);
     assertThat(edit(Node.ADMIN, "q-2", LOWER).status()).isEqualTo(200);
-    RouteRules rules = new RouteRules(a.backend.state());
+    RouteRules rules = a.backend.routeRules();
     assertThatThrownBy(rules::checkOwnersOfAll).hasMessageContaining("a-3");
 
     a.send(desk, "DELETE", "/v1/alerts/rules/a-3", null);

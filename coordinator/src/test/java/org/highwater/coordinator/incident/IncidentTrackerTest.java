@@ -25,6 +25,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.Breakdown;
 import org.highwater.state.message.Incident;
+import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.RouteReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +74,26 @@ class IncidentTrackerTest {
     routes = Map.of("198.18.16.0/32", RouteReport.getDefaultInstance());
     run(2, new Flood("198.18.16.0/26", 64_000), new Flood("198.18.16.64/27", 32_000));
     assertThat(only().getAlertsList()).hasSize(96);
+  }
+
+  @Test
+  void aRoutesTimeEndsWithItsLastLeaseThoughNoLeaderSawThat() {
+    keys = List.of("dst_ip");
+    Flood flood = new Flood(HOST + "/32", 8_000);
+    long leaseEndMs = 0;
+    for (int renewal = 0; renewal < 3; renewal++) {
+      leaseEndMs = Epochs.closeMs(epoch + 3);
+      RouteReport.Builder report = RouteReport.newBuilder().addRoutes(HOST);
+      routes = Map.of(HOST + "/32", report.setLeaseEndMs(leaseEndMs).build());
+      run(2, flood);
+    }
+    assertThat(only().getRoutesList()).extracting(IncidentRoute::getUntilMs).containsExactly(0L);
+
+    epoch += 5;
+    run(1, flood);
+    assertThat(only().getRoutesList())
+        .extracting(IncidentRoute::getUntilMs)
+        .containsExactly(leaseEndMs);
   }
 
   @Test

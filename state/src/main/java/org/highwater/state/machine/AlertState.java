@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
@@ -23,12 +24,14 @@ import org.highwater.state.alert.AlertIdentity;
 import org.highwater.state.alert.AlertQueues;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.alert.FormerWebhooks;
+import org.highwater.state.alert.RuleIds;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertQueue;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.ChangeAlertRule;
 import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.QueuedAlert;
@@ -41,6 +44,11 @@ import org.highwater.state.model.StoredQuery;
 
 /** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */
 public final class AlertState {
+  /** From this wire version on, every coordinator checks rules in the log, and can change them. */
+  public static final int CHANGES_FROM_WIRE_VERSION = 10;
+
+  private static final long PAUSED = Long.MAX_VALUE;
+
   /** Five minutes, for switches to return after a restore and routers to export. Chosen by hand. */
   private static final int EPOCHS_TO_RESTART = 60;
 
@@ -71,11 +79,16 @@ public final class AlertState {
   }
 
   public static String idOf(long ruleNumber) {
-    return "a-" + ruleNumber;
+    return RuleIds.of(ruleNumber);
   }
 
   public static boolean isStanding(AlertRule rule) {
     return rule.getLastEpoch() == PlannedQuery.STANDING;
+  }
+
+  /** Whether it keeps its firing alerts, but raises no other key. */
+  public static boolean isPaused(AlertRule rule) {
+    return rule.getRaisesFromEpoch() == PAUSED;
   }
 
   public static boolean isBehind(AlertProgress one, AlertProgress other) {
@@ -137,7 +150,7 @@ public final class AlertState {
         .toList();
   }
 
-  Optional<AlertRule> find(long number) {
+  public Optional<AlertRule> find(long number) {
     return Optional.ofNullable(rules.get(number));
   }
 
@@ -398,11 +411,105 @@ public final class AlertState {
         .clearAwaitsExports()
         .clearAbsent()
         .clearSucceeds()
+        .clearRaisesFromEpoch()
+        .clearKnownAs()
         .build();
   }
 
   private static String outline(Query query) {
     return QueryJson.write(query.withFilter(Filter.ALL)).toString();
+  }
+
+  /**
+   * The id that a new rule's alerts share with those of an equal rule at another Alertmanager, or
+   * 0. The members of a group of Alertmanagers page once only for alerts with equal labels.
+   */
+  long twinOf(AlertRule rule) {
+    AlertDestination own = destinations.get(rule.getDestination());
+    if (own == null || own.getKind() != AlertDestination.Kind.ALERTMANAGER) {
+      return 0;
+    }
+    Map<Boolean, List<AlertRule>> bySameServer =
+        rules.values().stream()
+            .filter(other -> other.getQuery() == rule.getQuery())
+            .filter(other -> destinationOf(other).getKind() == own.getKind())
+            .collect(
+                Collectors.partitioningBy(
+                    other -> destinationOf(other).getUrl().equals(own.getUrl())));
+    Set<Long> taken =
+        bySameServer.getOrDefault(true, List.of()).stream()
+            .map(AlertState::labelledNumberOf)
+            .collect(Collectors.toSet());
+    return bySameServer.getOrDefault(false, List.of()).stream()
+        .filter(
+            other ->
+                asAsked(other.toBuilder().setDestination(own.getName()).build())
+                    .equals(asAsked(rule)))
+        .map(AlertState::labelledNumberOf)
+        .filter(number -> !taken.contains(number))
+        .findFirst()
+        .orElse(0L);
+  }
+
+  private AlertDestination destinationOf(AlertRule rule) {
+    return destinations.getOrDefault(rule.getDestination(), AlertDestination.getDefaultInstance());
+  }
+
+  /** The number by which Alertmanager knows the rule. */
+  public static long labelledNumberOf(AlertRule rule) {
+    return rule.getKnownAs() == 0 ? rule.getNumber() : rule.getKnownAs();
+  }
+
+  /**
+   * @param settledEpoch gives the first epoch that raises a rule's keys, if this ends its pause
+   */
+  AlertRule change(ChangeAlertRule change, Token token, ToLongFunction<AlertRule> settledEpoch) {
+    AlertRule asked = change.getRule();
+    AlertRule rule =
+        find(asked.getNumber())
+            .filter(AlertState::isStanding)
+            .orElseThrow(
+                () ->
+                    new CommandRejectedException(
+                        Code.NOT_FOUND, "no standing alert rule " + idOf(asked.getNumber())));
+    requireOwner(rule, token);
+    if (asked.getQuery() != rule.getQuery()
+        || !asked.getDestination().equals(rule.getDestination())
+        || asked.getOnKeys() != rule.getOnKeys()) {
+      throw new CommandRejectedException(
+          Code.CONFLICT,
+          "the query, destination and on_keys of %s cannot change: add another rule, and remove this one"
+              .formatted(idOf(rule.getNumber())));
+    }
+    AlertRule.Builder changed =
+        rule.toBuilder()
+            .setOnDegraded(asked.getOnDegraded())
+            .setForEpochs(asked.getForEpochs())
+            .setHoldDownEpochs(asked.getHoldDownEpochs());
+    if (change.getPaused()) {
+      changed.setRaisesFromEpoch(PAUSED);
+    } else if (change.hasPaused() && isPaused(rule)) {
+      changed.setRaisesFromEpoch(settledEpoch.applyAsLong(rule));
+    }
+    rules.put(rule.getNumber(), changed.build());
+    return changed.build();
+  }
+
+  /**
+   * After a forced start the firing alerts begin anew, and their withdrawals must hold for those.
+   */
+  void expectRestartsFrom(long firstEpoch) {
+    decisions.replaceAll(
+        (rule, all) ->
+            all.stream()
+                .map(
+                    one ->
+                        one.getApproved()
+                            ? one
+                            : one.toBuilder()
+                                .setRestartsByEpoch(firstEpoch + EPOCHS_TO_RESTART)
+                                .build())
+                .toList());
   }
 
   /** The rule stays until its alerts have been resolved. */
@@ -578,6 +685,11 @@ public final class AlertState {
         progress.remove(rule.getNumber());
       }
     }
+    rules.replaceAll(
+        (number, rule) ->
+            isPaused(rule) || rule.getRaisesFromEpoch() <= epoch
+                ? rule
+                : rule.toBuilder().setRaisesFromEpoch(epoch).build());
   }
 
   void skipNumbers(LongUnaryOperator skip) {

@@ -60,6 +60,11 @@ public final class ChangeStamps {
       case ADD_ALERT_RULE -> rules(token.getOwner(), command.getAddAlertRule());
       case REMOVE_ALERT_RULE ->
           alerts.find(command.getRemoveAlertRule()).map(r -> rules(r.getOwner(), r)).orElse(null);
+      case CHANGE_ALERT_RULE ->
+          alerts
+              .find(command.getChangeAlertRule().getRule().getNumber())
+              .map(r -> rules(r.getOwner(), r))
+              .orElse(null);
       case DECIDE_ROUTE -> "routes of rule " + command.getDecideRoute().getRule();
       case NAME_DEVICES -> "names";
       case TURN_OVERVIEW_ON, TURN_OVERVIEW_OFF -> "overview";

@@ -19,12 +19,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.revocation.Revocation;
+import org.highwater.state.alert.RouteRules;
 import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.UnwrittenSteps;
 import org.highwater.state.message.AnswerBatch;
@@ -55,7 +57,7 @@ public final class ClusterState implements ReplicatedState {
   public static final int BACKUP_FORMAT = 1;
 
   /** The edition of the rules for requests that every new one names. */
-  public static final int RULES = 8;
+  public static final int RULES = 9;
 
   /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
@@ -121,6 +123,13 @@ public final class ClusterState implements ReplicatedState {
 
   Snapshot snapshot() {
     return parts.save();
+  }
+
+  /**
+   * @param conflict makes what a refusal throws, from its reason
+   */
+  public RouteRules routeRules(Function<String, RuntimeException> conflict) {
+    return parts.routeRules(conflict);
   }
 
   public Catalog catalog() {

@@ -8,18 +8,25 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ListLimits;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.state.alert.RouteRules;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Edit;
 import org.highwater.state.message.ListClaim;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.Receipt;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.RouteDecision;
@@ -120,11 +127,9 @@ final class RequestApplier {
         parts.queries.cancel(number, owner, lastEpoch(command), parts.timeMs, List.of());
       }
       if (command.hasLeaderEdit()) {
-        parts.queries.edit(
+        edit(
             command.toBuilder().setEdit(command.getLeaderEdit()).build(),
             owner.toBuilder().setRole(Role.ADMINISTRATOR).build(),
-            firstEpoch(command),
-            parts.timeMs,
             new SizeLimits(parts, command.getCaller()));
       }
       if (command.hasFollowUp()) {
@@ -241,6 +246,7 @@ final class RequestApplier {
               EDIT,
               CANCEL,
               ADD_ALERT_RULE,
+              CHANGE_ALERT_RULE,
               REMOVE_ALERT_RULE,
               DECIDE_ROUTE,
               PUT_LIST,
@@ -367,8 +373,7 @@ final class RequestApplier {
         return about(parts.queries.submit(command, token, firstEpoch(command), nowMs, limits, 0));
       }
       case EDIT -> {
-        StoredQuery edited =
-            parts.queries.edit(command, token, firstEpoch(command), nowMs, requireNonNull(limits));
+        StoredQuery edited = edit(command, token, requireNonNull(limits));
         return about(edited).toBuilder().setQueryVersion(edited.planned().queryVersion()).build();
       }
       case CANCEL -> {
@@ -380,16 +385,10 @@ final class RequestApplier {
       case TURN_OVERVIEW_ON -> turnOverviewOn(command, token, requireNonNull(limits));
       case TURN_OVERVIEW_OFF -> cancelAll(parts.queries.overview(), command, token);
       case ADD_ALERT_RULE -> {
-        long nextEpoch = parts.answers.highestEpoch() + 1;
-        return Outcome.newBuilder()
-            .setAlertRule(
-                parts.alerts.add(
-                    command.getAddAlertRule(),
-                    token,
-                    parts.queries,
-                    new SizeLimits(parts, command.getCaller()),
-                    nextEpoch))
-            .build();
+        return Outcome.newBuilder().setAlertRule(addRule(command, token)).build();
+      }
+      case CHANGE_ALERT_RULE -> {
+        return Outcome.newBuilder().setAlertRule(changeRule(command, token)).build();
       }
       case REMOVE_ALERT_RULE ->
           parts.alerts.remove(command.getRemoveAlertRule(), token, parts.answers.highestEpoch());
@@ -401,6 +400,9 @@ final class RequestApplier {
           parts.queries.removeList(command.getRemoveList(), token, lastEpoch(command), nowMs);
       case NAME_DEVICES -> parts.cluster.name(command.getNameDevices().getNamesList());
       case PUT_DESTINATION -> {
+        if (checksRules(command)) {
+          routeRules().checkDestination(command.getPutDestination());
+        }
         if (command.getCaller().getRules() >= 6) {
           parts.alerts.retireWebhookFor(command.getPutDestination());
         }
@@ -511,6 +513,54 @@ final class RequestApplier {
     }
   }
 
+  /** A coordinator of 0.2.0 would accept what these checks refuse, and so would its old log. */
+  private boolean checksRules(Command command) {
+    return command.getCaller().getRules() >= 9
+        && parts.cluster.wireVersion() >= AlertState.CHANGES_FROM_WIRE_VERSION;
+  }
+
+  private RouteRules routeRules() {
+    return parts.routeRules(why -> new CommandRejectedException(Code.CONFLICT, why));
+  }
+
+  private StoredQuery edit(Command command, Token token, SizeLimits limits) {
+    Edit edit = command.getEdit();
+    StoredQuery stored = parts.queries.find(edit.getQuery()).orElse(null);
+    if (checksRules(command)
+        && stored != null
+        && stored.mayBeChangedBy(token)
+        && stored.newest().planned().queryVersion() == edit.getBaseVersion()) {
+      Receipt receipt = edit.getSubmit().getReceipt();
+      Query query = QueryJson.parse(edit.getSubmit().getQueryJson().toByteArray());
+      routeRules()
+          .checkEdit(
+              stored,
+              new QueryRequest(query, receipt.getChosenThreshold(), receipt.getChosenEpsilon()),
+              token);
+    }
+    return parts.queries.edit(command, token, firstEpoch(command), parts.timeMs, limits);
+  }
+
+  private AlertRule addRule(Command command, Token token) {
+    AlertRule rule = command.getAddAlertRule();
+    long nextEpoch = parts.answers.highestEpoch() + 1;
+    if (checksRules(command)) {
+      rule =
+          rule.toBuilder().setOwner(token.getOwner()).setLastEpoch(PlannedQuery.STANDING).build();
+      nextEpoch = Math.max(nextEpoch, routeRules().checkNewRule(rule));
+      rule = rule.toBuilder().setKnownAs(parts.alerts.twinOf(rule)).build();
+    }
+    return parts.alerts.add(
+        rule, token, parts.queries, new SizeLimits(parts, command.getCaller()), nextEpoch);
+  }
+
+  private AlertRule changeRule(Command command, Token token) {
+    return parts.alerts.change(
+        command.getChangeAlertRule(),
+        token,
+        rule -> Math.max(parts.answers.highestEpoch() + 1, routeRules().settledEpoch(rule)));
+  }
+
   private Outcome putList(Command command, Token token) {
     ListClaim claim = command.getListClaim();
     if (claim.getBrokenQuery() != 0) {
@@ -522,6 +572,10 @@ final class RequestApplier {
               .build());
     }
     String name = command.getPutList().getName();
+    if (checksRules(command)) {
+      routeRules()
+          .checkImport(name, command.getPutList().getContent().asReadOnlyByteBuffer(), token);
+    }
     boolean created = parts.queries.lists().find(name).isEmpty();
     // A change that comes too late costs standing queries their contributors. So, unlike for a new
     // query, the state machine's time is followed far past a stale timestamp.
@@ -672,6 +726,7 @@ final class RequestApplier {
             default -> command.getRestoreSeries().getSeriesCount() + " series";
           };
       case RESTORE_PART -> "part " + (command.getRestorePart().getIndex() + 1);
+      case CHANGE_ALERT_RULE -> AlertState.idOf(command.getChangeAlertRule().getRule().getNumber());
       case ADD_ALERT_RULE ->
           outcome.hasAlertRule() ? AlertState.idOf(outcome.getAlertRule().getNumber()) : "";
       case REMOVE_ALERT_RULE -> AlertState.idOf(command.getRemoveAlertRule());

@@ -1,10 +1,12 @@
 package org.highwater.state.machine;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.alert.RouteRules;
 import org.highwater.state.history.HistoryState;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.ConfirmStart;
@@ -185,6 +187,7 @@ final class StateParts {
   void closeLostEpochs(long nowMs) {
     history.closeRuns();
     long firstEpoch = leaveLostHistory(nowMs);
+    alerts.expectRestartsFrom(firstEpoch);
     boolean isIdle = queries.plan().queries().isEmpty();
     if (isIdle && answers.revisions.finalizedBelowEpoch() == 0) {
       // As in a new cluster, ticks close nothing before the first query.
@@ -232,6 +235,7 @@ final class StateParts {
         queries.postponePending(start.getLastQuery(), nextEpoch, nowMs);
         lost = lost.stream().filter(query -> !queries.isPending(query.number())).toList();
       }
+      alerts.expectRestartsFrom(nextEpoch);
       answers.extendLostEpochs(lost, start.getLastQuery(), nextEpoch);
     }
     answers.confirm();
@@ -251,6 +255,15 @@ final class StateParts {
     }
     cluster.bringFleetChangesForward(
         nowMs, Math.min(Epochs.at(nowMs), answers.revisions.finalizedBelowEpoch()));
+  }
+
+  RouteRules routeRules(Function<String, RuntimeException> conflict) {
+    return new RouteRules(
+        () -> alerts.rules().stream().filter(AlertState::isStanding).toList(),
+        alerts::destination,
+        queries::find,
+        name -> queries.lists().find(name),
+        conflict);
   }
 
   Snapshot save() {

@@ -3,6 +3,7 @@ package org.highwater.state.model;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.state.message.Role;
@@ -25,7 +26,11 @@ public record StoredList(ListVersion version, String owner, long savedAtMs, long
   }
 
   public boolean has(PrefixList content) {
-    return requireNonNull(version.content()).encoded().equals(content.encoded());
+    return has(content.encoded());
+  }
+
+  public boolean has(ByteBuffer encoded) {
+    return requireNonNull(version.content()).encoded().equals(encoded);
   }
 
   public static StoredList load(SavedList saved) {

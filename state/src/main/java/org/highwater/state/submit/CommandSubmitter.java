@@ -54,6 +54,7 @@ public final class CommandSubmitter {
   private static final Set<Command.KindCase> TIMELESS =
       EnumSet.of(
           Command.KindCase.ADD_ALERT_RULE,
+          Command.KindCase.CHANGE_ALERT_RULE,
           Command.KindCase.REMOVE_ALERT_RULE,
           Command.KindCase.PUT_DESTINATION,
           Command.KindCase.REMOVE_DESTINATION,

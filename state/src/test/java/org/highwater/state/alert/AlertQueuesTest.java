@@ -18,6 +18,7 @@ import org.highwater.state.message.QueuedAlert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertQueuesTest {
   private static final AlertRule BUSY = rule(1, "eve");
@@ -64,6 +65,15 @@ class AlertQueuesTest {
         .extracting(alert -> alert.getTrack().getSinceEpoch())
         .containsExactly(9_998L, 9_998L, 9_999L, 9_999L, 10_000L, 10_000L, 500L);
     assertThat(unsent(BUSY).getLast().getTrack().getFolded()).isEqualTo(10_001 - 500 - 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-301: beyond 20,000 waiting events, whole alerts are folded into a count",
+      withExceptions = AssertionError.class)
+  void everyAlertOfALongOutageIsKept() {
+    change().append(BUSY, floods(10_001, 10_001));
+    assertThat(queues.of(BUSY.getNumber()).getAlertsCount()).isEqualTo(20_002);
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Begin;
 import org.highwater.state.message.CarryRevocations;
+import org.highwater.state.message.ChangeAlertRule;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Delivered;
@@ -191,6 +192,17 @@ final class RandomCommands {
       case ADD_ALERT_RULE ->
           command.setAddAlertRule(
               AlertRule.newBuilder().setQuery(number).setDestination(name()).setOnKeys(true));
+      case CHANGE_ALERT_RULE ->
+          command.setChangeAlertRule(
+              ChangeAlertRule.newBuilder()
+                  .setPaused(rule % 2 == 0)
+                  .setRule(
+                      AlertRule.newBuilder()
+                          .setNumber(rule)
+                          .setQuery(number)
+                          .setDestination(name())
+                          .setOnKeys(true)
+                          .setHoldDownEpochs(2)));
       case REMOVE_ALERT_RULE -> command.setRemoveAlertRule(rule);
       case ALERTS_DELIVERED -> command.setAlertsDelivered(alerts(rule));
       case DECIDE_ROUTE ->

@@ -23,7 +23,7 @@ class ConsoleRoutesIT extends ConsoleLab {
   @Test
   void anIncidentIsMitigatedOnlyWhileItsRouteStandsAndSaysWhichSwitchesItLacks(
       @TempDir Path directory) throws Exception {
-    try (BgpSpeaker speaker = BgpSpeaker.alone(directory);
+    try (BgpSpeaker speaker = BgpSpeaker.withPeer(directory);
         Mitigate mitigate =
             Mitigate.start(
                 directory,

@@ -79,7 +79,7 @@ class IncidentsIT {
 
   @Test
   void eachAttackHasOneRightReportThroughAFailoverAndARestart() throws Exception {
-    try (BgpSpeaker speaker = BgpSpeaker.alone(directory);
+    try (BgpSpeaker speaker = BgpSpeaker.withPeer(directory);
         Mitigate mitigate =
             Mitigate.start(
                 directory,

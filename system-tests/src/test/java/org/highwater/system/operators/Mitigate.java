@@ -1,14 +1,18 @@
 package org.highwater.system.operators;
 
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,23 +59,42 @@ public record Mitigate(Process process, int port, Path secret, Path log) impleme
    * @param traffic JSON with single quotes
    */
   void send(String traffic, Instant end) throws IOException, InterruptedException {
-    ObjectNode alert = JsonNodeFactory.instance.objectNode().put("endsAt", end.toString());
-    String json = traffic.replace('\'', '"');
-    alert.putObject("annotations").put("traffic", json);
-    alert
-        .putObject("labels")
-        .put("alertname", "HighwaterKeyListed")
-        .put("owner", "desk")
-        .set("dst_ip", new JsonMapper().readTree(json).at("/dst_ip/0"));
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/api/v2/alerts"))
-            .version(HttpClient.Version.HTTP_1_1)
-            .header("Authorization", "Bearer " + SECRET)
-            .POST(HttpRequest.BodyPublishers.ofString("[" + alert + "]"))
-            .build();
-    assertThat(HttpClient.newHttpClient().send(request, BodyHandlers.discarding()).statusCode())
-        .as(Files.readString(log))
-        .isEqualTo(200);
+    sendAll(List.of(traffic), end);
+  }
+
+  /** Delivers an alert for each in one request, and returns the states of their routes. */
+  List<String> sendAll(List<String> traffics, Instant end)
+      throws IOException, InterruptedException {
+    ArrayNode alerts = JsonNodeFactory.instance.arrayNode();
+    for (String traffic : traffics) {
+      ObjectNode alert = alerts.addObject().put("endsAt", end.toString());
+      String json = traffic.replace('\'', '"');
+      alert.putObject("annotations").put("traffic", json).put("incident", json);
+      alert
+          .putObject("labels")
+          .put("alertname", "HighwaterKeyListed")
+          .put("owner", "desk")
+          .set("dst_ip", new JsonMapper().readTree(json).at("/dst_ip/0"));
+    }
+    return exchange("/api/v2/alerts", HttpRequest.newBuilder().POST(ofString(alerts.toString())))
+        .findValuesAsText("state");
+  }
+
+  /** What the leader's check is told. */
+  JsonNode standingRoutes() throws IOException, InterruptedException {
+    return exchange("/routes", HttpRequest.newBuilder()).path("routes");
+  }
+
+  private JsonNode exchange(String path, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    request
+        .uri(URI.create("http://127.0.0.1:" + port + path))
+        .version(HttpClient.Version.HTTP_1_1)
+        .header("Authorization", "Bearer " + SECRET);
+    HttpResponse<String> reply =
+        HttpClient.newHttpClient().send(request.build(), BodyHandlers.ofString());
+    assertThat(reply.statusCode()).as(Files.readString(log)).isEqualTo(200);
+    return new JsonMapper().readTree(reply.body());
   }
 
   @Override

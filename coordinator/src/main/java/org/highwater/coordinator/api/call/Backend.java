@@ -20,6 +20,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.query.Filter;
+import org.highwater.state.alert.RouteRules;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Caller;
@@ -276,6 +277,11 @@ public record Backend(
    */
   public Outcome change(Call call, Command.Builder command) {
     return Problem.unlessDone(attempt(call, command));
+  }
+
+  /** Foretells, with a 409, what the log would refuse for the sake of a rule for routes. */
+  public RouteRules routeRules() {
+    return state.routeRules(why -> new Problem(Problem.Kind.CONFLICT, why));
   }
 
   /** As {@link #change}, but it returns a refusal too. */

@@ -14,7 +14,6 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
-import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.state.alert.DestinationUrls;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertDestination;
@@ -134,7 +133,7 @@ final class AlertDestinations {
           "url",
           "must be https:// beyond loopback, or its path and any token or password would cross the network in the clear. If a mesh or tunnel encrypts it, set allow_plain_http");
     }
-    new RouteRules(backend.state()).checkDestination(destination.build());
+    backend.routeRules().checkDestination(destination.build());
     return destination.build();
   }
 

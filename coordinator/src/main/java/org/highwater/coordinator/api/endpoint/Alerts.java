@@ -11,12 +11,12 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
-import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AbsentSwitches;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.ChangeAlertRule;
 import org.highwater.state.message.Command;
 import org.highwater.state.model.StoredQuery;
 
@@ -74,7 +74,9 @@ final class Alerts {
             "on_degraded",
             "for_epochs",
             "hold_down_epochs",
-            "succeeds");
+            "succeeds",
+            "replaces",
+            "paused");
     StoredQuery query = Queries.find(backend, body.text("query"));
     if (query.isFollowUp()) {
       throw new Problem(
@@ -95,9 +97,14 @@ final class Alerts {
       throw Problem.malformed("on_keys", "either this or on_degraded must be true");
     }
     backend.catchUp();
+    if (body.json().has("replaces")) {
+      return replace(call, body, rule.setNumber(numberOf(body.text("replaces"))));
+    }
+    if (body.json().has("paused")) {
+      throw Problem.malformed("paused", "is only for a rule that replaces another");
+    }
     rule.setFirstEpoch(
-        new RouteRules(backend.state())
-            .checkNewRule(rule.clone().setOwner(call.token().getOwner()).build()));
+        backend.routeRules().checkNewRule(rule.clone().setOwner(call.token().getOwner()).build()));
     if (body.json().has("succeeds")) {
       rule.setSucceeds(numberOf(body.text("succeeds")));
     }
@@ -118,6 +125,23 @@ final class Alerts {
         .filter(AlertState::announcesRoutes)
         .ifPresent(_ -> json.put("wait_epochs", saved.getForEpochs()));
     return json;
+  }
+
+  private Reply replace(Call call, RequestBody body, AlertRule.Builder rule) {
+    if (body.json().has("succeeds")) {
+      throw Problem.malformed("succeeds", "cannot be given together with replaces");
+    }
+    if (backend.state().wireVersion() < AlertState.CHANGES_FROM_WIRE_VERSION) {
+      throw new Problem(
+          Problem.Kind.CONFLICT, "a rule can be changed only after 'highwater upgrade finalize'");
+    }
+    ChangeAlertRule.Builder change = ChangeAlertRule.newBuilder().setRule(rule);
+    if (body.json().has("paused")) {
+      change.setPaused(body.flag("paused", false));
+    }
+    Command.Builder command = Command.newBuilder().setChangeAlertRule(change);
+    AlertRule saved = backend.change(call, command).getAlertRule();
+    return Reply.json(backend.firstReply(call, command, () -> view(saved))).withStatus(201);
   }
 
   Reply removeRule(Call call) {
@@ -157,9 +181,13 @@ final class Alerts {
             .put("next_epoch", progress.getNextEpoch())
             .put("firing", AlertState.firingIn(progress).size())
             .put("queued", backend.state().alerts().queueOf(rule).getAlertsCount());
-    List<String> objections = new RouteRules(backend.state()).objectionsTo(rule);
+    List<String> objections = backend.routeRules().objectionsTo(rule);
     if (!objections.isEmpty()) {
       json.put("unsafe", String.join(", and ", objections));
+    }
+    if (standing && AlertState.isPaused(rule)) {
+      json.put("paused", true)
+          .put("trouble", "it is paused, and raises no new key until 'query apply' has finished");
     }
     return progress.getDeliveryError().isEmpty()
         ? json

@@ -15,7 +15,7 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
-import org.highwater.coordinator.api.query.RouteRules;
+import org.highwater.coordinator.api.query.UnknownLabels;
 import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.list.ListLimits;
@@ -130,7 +130,14 @@ public final class PrefixLists {
         throw breaks(claim.getBrokenQuery(), claim.getObjection());
       }
     }
-    return Reply.json(difference);
+    return Reply.json(difference.setAll(warningsOf(name, content)));
+  }
+
+  private ObjectNode warningsOf(String name, PrefixList content) {
+    ObjectNode json = Json.object();
+    UnknownLabels.warningsForImport(name, content, backend.state().catalog().plan())
+        .forEach(warning -> json.withArrayProperty("warnings").add(warning));
+    return json;
   }
 
   private void check(Call call, String name, PrefixList content) {
@@ -145,7 +152,7 @@ public final class PrefixLists {
               ListLimits.MAX_BYTES));
     }
     backend.catchUp();
-    new RouteRules(backend.state()).checkImport(name, content, call.token());
+    backend.routeRules().checkImport(name, content.encoded(), call.token());
   }
 
   private Reply put(Call call, String name, ListBody body, ByteString encoded) {
@@ -155,9 +162,12 @@ public final class PrefixLists {
         Command.newBuilder()
             .setAwaitsSwitches(true)
             .setPutList(SavedList.newBuilder().setName(name).setContent(encoded));
+    ObjectNode warnings = warningsOf(name, content);
     Outcome outcome = save(call, command, content);
     ObjectNode view = body.withOmissions(view(outcome.getList(), content));
-    view.setAll(backend.firstReply(call, command, () -> view.deepCopy().retain("queries")));
+    view.setAll(
+        backend.firstReply(
+            call, command, () -> view.deepCopy().retain("queries").setAll(warnings)));
     return backend.onceSwitchesHave(
         /* needsLists= */ true,
         () ->

@@ -15,7 +15,6 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
-import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
@@ -92,7 +91,7 @@ public final class Upgrades {
             Problem.Kind.CONFLICT,
             "not every node has wire version " + target + ". " + String.join(". ", obstacles));
       }
-      new RouteRules(backend.state()).checkOwnersOfAll();
+      backend.routeRules().checkOwnersOfAll();
       backend.change(call, Command.newBuilder().setFinalizeUpgrade(target));
       backend.catchUp();
     }

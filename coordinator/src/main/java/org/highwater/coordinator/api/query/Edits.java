@@ -179,7 +179,7 @@ public final class Edits {
             query,
             (patch.has("threshold") ? request : before).leavesThreshold(),
             (patch.has("epsilon") ? request : before).leavesEpsilon());
-    new RouteRules(backend.state()).checkEdit(stored, edited, call.token());
+    backend.routeRules().checkEdit(stored, edited, call.token());
     return edited;
   }
 

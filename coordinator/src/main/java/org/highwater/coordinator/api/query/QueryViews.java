@@ -116,6 +116,16 @@ public final class QueryViews {
     json.put("first_epoch", stored.planned().firstEpoch());
     json.put("from_epoch", stored.newest().planned().firstEpoch());
     putOkFromEpoch(json, stored.newest(), stored.newest().planned().firstEpoch());
+    ArrayNode chosen = json.putArray("chosen");
+    if (stored.newest().request().leavesThreshold()) {
+      chosen.add("threshold");
+    }
+    if (stored.newest().request().leavesEpsilon()) {
+      chosen.add("epsilon");
+    }
+    if (stored.isOfTheOverview()) {
+      json.put("overview", true);
+    }
     json.put("gives_early_notices", stored.isStanding() && stored.planned().givesNotices());
     Envelope envelope = stored.planned().envelope();
     json.withObjectProperty("envelope")
