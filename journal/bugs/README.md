@@ -650,6 +650,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3045](K-3045-late-route-for-a-carpet.md). A carpet's route could come very late
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
 - [K-3002](K-3002-share-fires-for-a-bystander.md). An alert on a share fired for a bystander as traffic moved to a late router
+- [K-3044](K-3044-rules-without-early-notices.md). Nothing showed which rules get early notices
+- [K-218](K-218-incidents-split-or-join.md). One attack can become two incidents, and two carpets one
 - [A-883](A-883-needless-refusal-of-edits.md). Some edits under another owner's route rule got a needless 409
 - [A-991](A-991-second-flood-never-fires.md). A flood that followed a larger one never fired
 - [A-992](A-992-reroute-to-a-dying-router.md). A router that died just after a reroute raised a bystander

@@ -75,7 +75,7 @@ const Rule = ({ rule, saved, me, onDone }) => html`
     </td>
     <td>${[rule.on_keys && 'keys', rule.on_degraded && 'degraded'].filter(Boolean).join(', ')}</td>
     <td>${rule.destination}</td>
-    <td class="number">${duration(rule.for_epochs * EPOCH_MS)}</td>
+    <td class="number">${rule.gets_early_notices ? 'early notice' : duration(rule.for_epochs * EPOCH_MS)}</td>
     <td class="number">${duration(rule.hold_down_epochs * EPOCH_MS)}</td>
     <td class="actions">
       ${rule.state === 'standing' && mayChange(me, rule.owner) && html`

@@ -139,7 +139,8 @@ public final class AlertCommand {
               Column.number("FIRING", "firing"),
               Column.text("TROUBLE", "trouble"),
               Column.number("QUEUED", "queued"),
-              Column.text("UNSAFE", "unsafe")));
+              Column.text("UNSAFE", "unsafe"),
+              Column.yesOrNo("EARLY", "gets_early_notices")));
       return 0;
     }
   }

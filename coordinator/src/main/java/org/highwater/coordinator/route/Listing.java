@@ -32,7 +32,7 @@ record Listing(Query query, Answer answer) {
         others.put(query.key().get(i), String.valueOf(values.get(i)));
       }
       String address = requireNonNull(others.remove(destination));
-      return new Target(Prefixes.parse(address).orElseThrow(), others);
+      return new Target(Prefixes.parse(address).orElseThrow(), Map.copyOf(others));
     }
   }
 

@@ -84,7 +84,12 @@ public final class RouteEvidence {
    * @param shown the listed hosts, and the prefixes that pass without theirs
    * @param refuted the other prefixes, as far as there were answers to judge them by
    */
-  private record Finding(Basis basis, Set<Target> shown, Set<Target> refuted) {}
+  private record Finding(Basis basis, Set<Target> shown, Set<Target> refuted) {
+    Finding {
+      shown = Set.copyOf(shown);
+      refuted = Set.copyOf(refuted);
+    }
+  }
 
   /** Saves parsing answers again. It changes no verdict. */
   private final NavigableMap<Long, Finding> findings = new TreeMap<>();

@@ -1559,6 +1559,7 @@ components:
           description: Earlier epochs' alerts are queued or delivered. Saved once a minute while nothing changes.
         firing: {type: integer, description: How many of its alerts are firing.}
         paused: {type: boolean, description: Present while it raises no new key.}
+        gets_early_notices: {type: boolean, description: "Whether it can fire before an epoch closes. Notices may not fit the budgets."}
         queued: {type: integer, description: How many of its alerts wait for its webhook to accept them.}
         unsafe: {type: string, description: "Why this rule of an earlier release, which announces routes, would be refused now."}
         trouble: {type: string, description: "Why delivery is stuck, if it is."}

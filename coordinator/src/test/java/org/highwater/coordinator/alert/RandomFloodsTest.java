@@ -107,9 +107,14 @@ class RandomFloodsTest {
     }
     for (int flood = random.nextInt(2, 10); flood > 0; flood--) {
       String block = "203.0." + random.nextInt(112, 116) + ".";
-      boolean isCarpet = random.nextInt(4) == 0;
-      String target = block + (isCarpet ? "0/" + any(24, 25, 26) : "" + random.nextInt(256));
-      double gbps = any(hostGbps, 20, 40, 160) * random.nextDouble(0.9, 1.1);
+      // A carpet, a few hosts that look like one in a partial answer, or one host.
+      int length = any(24, 26, 29, 30, 32, 32, 32, 32);
+      String target = prefix(block + random.nextInt(256)).withLength(length).toString();
+      double gbps =
+          (length == 29 || length == 30
+                  ? (2 * hostGbps) << (32 - length)
+                  : any(hostGbps, 20, 40, 160))
+              * random.nextDouble(0.9, 1.1);
       int from = random.nextInt(LAST_FAULT_EPOCH);
       int until = from + any(1, 2, 4, 12, 40);
       double part = random.nextDouble();

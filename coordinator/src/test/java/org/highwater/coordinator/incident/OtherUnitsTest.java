@@ -3,6 +3,7 @@ package org.highwater.coordinator.incident;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
@@ -11,6 +12,7 @@ import org.highwater.state.message.IncidentAlert;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flooded host and its prefix, whose rules count in different units or windows. */
 class OtherUnitsTest {
@@ -40,6 +42,32 @@ class OtherUnitsTest {
             sighting(1, "dst_ip HAVING " + hostsRule, HOST + "/32", amount, hostSince),
             sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps", PREFIX, prefixGbps * GBPS, 100));
     assertThat(AttackGrouping.of(both, (list, label, prefix) -> false)).hasSize(attacks);
+  }
+
+  /** The answers are those of a scan on the host that begins together with a carpet. */
+  @Test
+  @ExpectedToFail(
+      value = "K-218: a distinct count bounds no volume",
+      withExceptions = AssertionError.class)
+  void oneFloodThatFiresItsHostsDistinctCountAndItsPrefixsSumIsOneAttack() {
+    List<Sighting> both =
+        List.of(
+            sighting(1, "dst_ip HAVING COUNT(DISTINCT src_ip) > 1000", HOST + "/32", 5000, 100),
+            sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps", PREFIX, 50 * GBPS, 100));
+    assertThat(AttackGrouping.of(both, (list, label, prefix) -> false)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-218: any four keys in the two halves of a /16 are neighbours",
+      withExceptions = AssertionError.class)
+  void twoCarpetsFarApartInOneNetworkAreTwoAttacks() {
+    List<Sighting> blocks =
+        Stream.of(0, 1, 2, 3, 200, 201, 202, 203)
+            .map(n -> "32.1." + n + ".0/24")
+            .map(block -> sighting(1, "dst_ip/24 HAVING bytes > 20 Gbps", block, 50 * GBPS, 100))
+            .toList();
+    assertThat(AttackGrouping.of(blocks, (list, label, prefix) -> false)).hasSize(2);
   }
 
   @Test

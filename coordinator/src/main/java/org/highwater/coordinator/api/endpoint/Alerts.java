@@ -181,6 +181,17 @@ final class Alerts {
             .put("next_epoch", progress.getNextEpoch())
             .put("firing", AlertState.firingIn(progress).size())
             .put("queued", backend.state().alerts().queueOf(rule).getAlertsCount());
+    json.put(
+        "gets_early_notices",
+        standing
+            && rule.getOnKeys()
+            && rule.getForEpochs() <= 1
+            && backend
+                .state()
+                .queries()
+                .find(rule.getQuery())
+                .filter(query -> query.planned().givesNotices())
+                .isPresent());
     List<String> objections = backend.routeRules().objectionsTo(rule);
     if (!objections.isEmpty()) {
       json.put("unsafe", String.join(", and ", objections));
