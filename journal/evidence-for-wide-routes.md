@@ -24,8 +24,10 @@ The options that lost were reasoned, and not built.
 | When does the alert fire? | As for any destination. Its route awaits approval until the evidence comes, often milliseconds later | Holding it until the hosts' answer is in needs a timer for an answer that never comes |
 | Which query for hosts? | Any of the owner's with the same filter, measure and window, whose key has no part that the prefix's lacks | With a port in the hosts' key, one host can have any number of unlisted keys. Adding up a shorter window's answers would give one window's slack for each epoch |
 | What does `--for` count? | Epochs with evidence | With listings, a host completes what a burst began |
-| How long does a proof last? | It begins a route for a minute. It keeps one until the key has been listed and refuted a hold-down later | For the alert's life, a host's flood keeps its neighbours dropped. Only while the evidence lasts, a route that hides its attack would end at once |
+| How long does a proof last? | It begins a route for a minute. Once a later answer refutes it, it keeps a route for only its own hold-down | For the alert's life, a host's flood keeps its neighbours dropped. Only while the evidence lasts, a route that hides its attack would end at once. The first version asked for a refutation *after* that hold-down, so a host's flood that ended just before still prolonged it |
 | A carpet on one /24, and a rule for /16s | A narrower prefix that is proved, and has a rule at that destination, is discounted like a host | The bare rule drops the /16, which the old design did not. Discounting every listed /24 leaves a /16 undropped when all its /24s are just over their threshold, and none is proved |
+
+The narrower rule counts only if its query has the same filter, measure and window. With another, a carpet on one /24 can drop a /16 that passes without its hosts.
 
 ## Ranges
 
@@ -43,9 +45,10 @@ And at four thresholds, two quarters that are listed alone may not pass. In `Wid
 - A carpet must pass the prefix's threshold by one host's threshold, and by the bounds' widths. Below that, or without a query for hosts, a person decides.
 - A prefix's route waits for a late router's revision, and for 40 s after a switch dies, or 100 s beside flow exports. Hosts' routes do not.
 - A query for hosts with thresholds by label bounds no unlisted host, since its answer does not state their thresholds.
-- A carpet's route gains the old wait, of 5 s to several windows.
+- A carpet's route gains the old wait, of 5 s to several windows. On real processes with a GoBGP peer, a carpet of 96 Gbps beside a flooded host had its route 5.4 s after it began, 5.5 s with windows of 15 s, and 6.0 s as a range's four /26s. Behind a router's exports it took 33 s, as the host did. The host's /24 awaited approval. Each is one run, at a load average of 60 to 90 on the machine.
+- Judging one answer takes about 1 ms for 10 keys. For 5,000 prefixes and 5,000 hosts it takes 19 ms, and 52 ms for a range, on the alerts' thread and at that load. An answer is judged once for each rule and revision, and only while a wide key fires.
 
 ## Tests
 
 `WideRoutesTest` has each known case, most of them beside a carpet that must be dropped in time. `RandomFloodsTest` plays random floods, rules, windows, late routers, deaths, outages and restarts through the real state and outboxes, and holds every route to the true traffic.
-It passed 400 seeds, and CI plays 40. Its answers are made up, with random errors inside their bounds.
+It passed 300 seeds, and CI plays 40. Five checks were taken out in turn: the unlisted host, the listed hosts, the awaited switch, the same reports, and `--for`. `WideRoutesTest` noticed each, and the 40 seeds all but the fourth. Its answers are made up, with random errors inside their bounds.

@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A key wider than a host is <em>proved</em> by an epoch if {@link SpreadFloods} finds it there
  * and in as many epochs before as the rule's {@code for} asks. Only answers that lack no awaited
  * switch count, together with those of the owner's other queries over the same reports. A proof
- * begins a route only while it is recent. It keeps one until the key has been listed without a new
- * proof for the rule's hold-down, so a host's flood does not prolong a carpet's route.
- * journal/evidence-for-wide-routes.md has the options.
+ * begins a route only while it is recent. It keeps one while the alert fires, but for only a
+ * hold-down once a later answer has refuted it, so a host's flood does not prolong a carpet's
+ * route. journal/evidence-for-wide-routes.md has the options.
  */
 public final class RouteEvidence {
   /** The rule's own answers, as far as it has read them. */
@@ -124,10 +124,10 @@ public final class RouteEvidence {
             last != null
                 && last.getSinceEpoch() == track.getSinceEpoch()
                 && last.getTraffic().equals(track.getTraffic());
-        long provedEpoch = last != null && isSame ? last.getProvedEpoch() : 0;
-        judged.setTracks(i, judgement.on(track, provedEpoch, hasRoute(after, track.getKey())));
+        AlertTrack verdict = last != null && isSame ? last : AlertTrack.getDefaultInstance();
+        judged.setTracks(i, judgement.on(track, verdict, hasRoute(after, track.getKey())));
       } else if (isJudged(track)) {
-        judged.setTracks(i, track.toBuilder().clearProvedEpoch().clearUnproved());
+        judged.setTracks(i, withoutVerdict(track));
       }
     }
     if (judgement == null) {
@@ -141,6 +141,10 @@ public final class RouteEvidence {
     return progress.getTracksList().stream()
         .filter(RouteEvidence::isJudged)
         .collect(Collectors.toMap(AlertTrack::getKey, track -> track));
+  }
+
+  private static AlertTrack.Builder withoutVerdict(AlertTrack track) {
+    return track.toBuilder().clearProvedEpoch().clearUnproved().clearRefutedSince();
   }
 
   private static boolean isJudged(AlertTrack track) {
@@ -200,6 +204,7 @@ public final class RouteEvidence {
     private final List<StoredQuery> forNarrowerRoutes;
     private final Map<Long, @Nullable Finding> current = new HashMap<>();
     private final long newestEpoch;
+    private final long completeEpoch;
     private final long oldestEpoch;
 
     Judgement(
@@ -230,11 +235,11 @@ public final class RouteEvidence {
               .toList();
       newestEpoch = own.newestEpoch();
       // With a router that exports flows, the newest evidence is as old as its delay.
-      long completeEpoch = newestEpoch;
-      while (completeEpoch > newestEpoch - Epochs.MAX_REVISABLE_EPOCHS
-          && !own.isComplete(completeEpoch)) {
-        completeEpoch--;
+      long epoch = newestEpoch;
+      while (epoch > newestEpoch - Epochs.MAX_REVISABLE_EPOCHS && !own.isComplete(epoch)) {
+        epoch--;
       }
+      completeEpoch = epoch;
       oldestEpoch = Math.max(rule.getFirstEpoch(), completeEpoch - RECENT_EPOCHS + 1);
       findings.headMap(oldestEpoch - rule.getForEpochs()).clear();
     }
@@ -262,14 +267,14 @@ public final class RouteEvidence {
     }
 
     /**
-     * @param provedEpoch the last epoch that is known to have proved this alert's key, or 0
+     * @param last has the last verdict on the same alert and traffic, if there was one
      */
-    AlertTrack on(AlertTrack track, long provedEpoch, boolean hasRoute) {
+    AlertTrack on(AlertTrack track, AlertTrack last, boolean hasRoute) {
       Query query = stored.at(track.getListedEpoch()).query();
       Target target = Target.of(query, partsOf(track));
       LongFunction<@Nullable Finding> findingAt =
           epoch -> stored.at(epoch).query().filter().equals(query.filter()) ? at(epoch) : null;
-      long proved = provedEpoch;
+      long proved = last.getProvedEpoch();
       long refuted = 0;
       boolean isShown = false;
       long firstEpoch = Math.max(oldestEpoch, track.getSinceEpoch());
@@ -282,17 +287,20 @@ public final class RouteEvidence {
           refuted = Math.max(refuted, epoch);
         }
       }
-      int holdDown = rule.getHoldDownEpochs();
+      boolean isRefuted =
+          refuted > proved || (last.getRefutedSince() && proved == last.getProvedEpoch());
+      // The newest epoch may yet prove it, once the hosts' answer is in.
+      long unprovedThrough = isRefuted ? Math.max(refuted, completeEpoch - 1) : proved;
       boolean holds =
-          hasRoute
-              ? refuted < proved + holdDown
-              : refuted < proved + Math.min(holdDown, RECENT_EPOCHS) && proved >= oldestEpoch;
-      AlertTrack.Builder judged = track.toBuilder().clearProvedEpoch().clearUnproved();
+          unprovedThrough < proved + rule.getHoldDownEpochs()
+              && (hasRoute || proved >= oldestEpoch);
+      AlertTrack.Builder judged = withoutVerdict(track);
       if (proved != 0 && holds) {
-        return judged.setProvedEpoch(proved).build();
+        return judged.setProvedEpoch(proved).setRefutedSince(isRefuted).build();
       } else if (isShown) {
         return judged.setUnproved(TOO_BRIEF).build();
-      } else if (refuted != 0) {
+      } else if (isRefuted
+          || (last.getUnproved().equals(NOT_SPREAD) && track.getAbsentEpochs() > 0)) {
         return judged.setUnproved(NOT_SPREAD).build();
       }
       return judged.setUnproved(canBeProved(target, query) ? INCOMPLETE : NO_QUERY).build();

@@ -211,17 +211,19 @@ class WideRoutesTest {
     assertThat(model.routes()).contains(prefix("203.0.0.0/16"));
   }
 
-  @Test
-  void aCarpetsRouteLastsItsHoldDownThroughNewLeadersAndAHostsFloodDoesNotProlongIt() {
+  @ParameterizedTest
+  @CsvSource({"1000, 22", "8, 23"})
+  void aCarpetsRouteLastsItsHoldDownThroughNewLeadersAndAHostsFloodDoesNotProlongIt(
+      int endOfHostsFlood, int goneBy) {
     model.query("dst_ip", 10, 1);
     model.rule(model.query("dst_ip/24", 20, 1), 1, 20);
     model.changesLeader = epoch -> epoch % 5 == 0;
     model.flood(BLOCK, 80, 0, 0, 3);
-    model.flood(VICTIM, 80, 0, 1, EVER);
+    model.flood(VICTIM, 80, 0, 1, endOfHostsFlood);
     model.runThrough(21);
     assertThat(model.routes()).containsExactly(prefix(BLOCK));
     assertThat(model.announcements).hasSize(1);
-    model.runThrough(22);
+    model.runThrough(goneBy);
     assertThat(model.routes()).isEmpty();
   }
 
