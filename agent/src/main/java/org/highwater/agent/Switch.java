@@ -655,7 +655,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     long unsealed = heldSeals.isEmpty() ? epoch : heldSeals.firstKey();
     long lateMs = now - Epochs.closeMs(unsealed);
     long longestMs =
-        source.holding().longestWaitMs() + Epochs.LONGEST_CUT_MS + Epochs.LATE_REPORT_MS;
+        (long) source.holding().longestWaitMs() + Epochs.LONGEST_CUT_MS + Epochs.LATE_REPORT_MS;
     return lateMs >= Epochs.DEADLINE_MS && lateMs <= longestMs ? unsealed : 0;
   }
 
