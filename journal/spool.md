@@ -23,7 +23,7 @@ Only the last row was built. The others were rejected by reasoning.
 | --- | --- |
 | a larger buffer in memory | It passed the test at 900 MB, but breaks the switch's memory budget |
 | a named file for each epoch | A crash leaves files behind. Two processes under one id would read each other's frames, or delete them at a start |
-| a spool that survives a restart | Its frames belong to an incarnation that has ended, so the new process would have to speak for two. The newest megabyte would be lost anyway, and no promise covers a killed switch |
+| a spool that survives a restart | Its frames belong to an incarnation that has ended, so the new process would have to speak for two. The newest megabyte would be lost anyway, and no promise covers a killed switch. [Copies beside the spool](bugs/K-3001-a-restart-loses-undelivered-reports.md) later did it |
 | a ring in one file | While any switch is absent, a busy one always holds eight epochs. The file would grow to 900 MB to hold 10 |
 | spill only when the memory is full | The frames that are made during the write would have no room |
 | never spool an epoch that the coordinators hold whole | It saves writes, but gives up the last copy that [K-11](bugs/K-11-late-reports-miss-their-revision.md) can fall back on |

@@ -2,6 +2,7 @@ package org.highwater.agent;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.PreparedBatch;
+import org.highwater.agent.handover.ReportHandover;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
@@ -131,6 +133,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private final ClockDoubts clockDoubts = new ClockDoubts();
 
+  /** Null if its reports end with its process. */
+  private @Nullable ReportHandover handover;
+
   private PlanCache plan;
   private boolean holdsSeal;
   private long incarnation;
@@ -224,6 +229,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     long pause = measure(clock.unixMs());
     sendSettledSeals();
+    if (handover != null && handover.poll()) {
+      pause = Math.min(pause, PollSchedule.FASTEST_POLL_MS);
+    }
     pause = heldSeals.isEmpty() ? pause : Math.min(pause, heldSealPollMs());
     stats.sendDue(clock.unixMs(), this::addCounters);
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
@@ -257,6 +265,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       uplink.noteIncomplete(frameEpoch);
     }
     uplink.enqueue(frameEpoch, frame, sealed);
+    if (handover != null) {
+      handover.keep(frameEpoch, incarnation, frame);
+    }
   }
 
   private boolean isSettled(long sealed) {
@@ -324,6 +335,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     heldSeals.clear();
     clockDoubts.clear();
     stats.startOver();
+    if (handover != null) {
+      handover.clear();
+    }
     incarnation = random.nextLong();
     open = false;
     readyMs = Long.MAX_VALUE;
@@ -635,6 +649,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (live) {
       status.setMonotonicMs(clock.monotonicMs());
     }
+    if (handover != null) {
+      status.addAllPredecessors(handover.predecessors());
+    }
     return plan.askForLists(status)
         .setUnsealedEpoch(overdueUnsealedEpoch(now))
         .setIncarnation(incarnation)
@@ -675,6 +692,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     revocations.keepIn(known);
   }
 
+  /** Keeps its undelivered reports across restarts. Call it before the first poll. */
+  void keepReportsIn(Path folder) {
+    handover = ReportHandover.open(folder, id, epoch - 1, ReportHandover.Outlet.of(uplink), events);
+  }
+
   /** Keeps its receipts across restarts. Call it before the first poll. */
   void keepReceiptsIn(ReceiptFile file) {
     receipts = file.held();
@@ -706,6 +728,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     finishedBelowEpoch = news.getWindowStart() > 0 ? news.getWindowStart() : finishedBelowEpoch;
     plan.hear(news);
     clusterClock.hear(news);
+    if (handover != null && (news.getHasRival() || news.hasRival())) {
+      handover.doubt(incarnation, Math.max(epoch, Epochs.at(clock.unixMs())));
+    }
     if (news.hasReceipt()) {
       Receipt receipt = ReceiptCodec.read(news.getReceipt());
       receipts = receipt.keptWith(receipts);
@@ -727,6 +752,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   @Override
   public void close() {
     uplink.close();
+    if (handover != null) {
+      handover.close();
+    }
     source.close();
   }
 }

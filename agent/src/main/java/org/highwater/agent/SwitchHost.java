@@ -134,6 +134,7 @@ public final class SwitchHost implements AutoCloseable {
               settings.revocationsFile().resolveSibling("switches.receipt"),
               file -> new ReceiptFile(file, receiptWriter)));
       node.spoolTo(SpoolFile.in(settings.revocationsFile().resolveSibling("")));
+      node.keepReportsIn(settings.reportsFolder());
       node.configure(settings.coordinators(), settings.site());
       node.describeAs(software);
     }

@@ -25,4 +25,10 @@ public record SwitchSettings(
     Credentials credentials,
     RecordSource source,
     List<BigInteger> revokedSerials,
-    Path revocationsFile) {}
+    Path revocationsFile) {
+  /** Where its undelivered reports wait for its next process. It is named as that file is. */
+  Path reportsFolder() {
+    String name = revocationsFile.getFileName().toString();
+    return revocationsFile.resolveSibling(name.replaceFirst("\\.revoked$", "") + ".reports");
+  }
+}

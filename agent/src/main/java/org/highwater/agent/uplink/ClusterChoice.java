@@ -39,6 +39,10 @@ final class ClusterChoice {
     return isOwn;
   }
 
+  String current() {
+    return cluster;
+  }
+
   /** A plan binds the switch to its cluster, even one that has not served it yet. */
   void onPlan(Greeting sender) {
     cluster = cluster.isEmpty() ? sender.getCluster() : cluster;

@@ -203,6 +203,16 @@ public final class Uplink implements Connection.Listener {
     buffer.spoolTo(spool);
   }
 
+  /** Whether the send buffer has frames of that epoch. */
+  public boolean holds(long epoch) {
+    return buffer.bytesOf(epoch) > 0;
+  }
+
+  /** The one that it works for; empty until one has served it, or given it a plan. */
+  public String cluster() {
+    return cluster.current();
+  }
+
   public long spooledBytes() {
     return buffer.spooledBytes();
   }

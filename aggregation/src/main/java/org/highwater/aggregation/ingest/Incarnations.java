@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.HeardIncarnation;
+import org.highwater.wire.message.Predecessor;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * When each switch's last few incarnations ran, as far as this coordinator has heard. If two ran in
  * one epoch, nobody can tell which of them saw the traffic, so neither's report may count.
  *
- * <p>A restart never looks like that, since an incarnation reports only epochs that began after its
- * start. Two incarnations may have different homes, so coordinators tell each other what they hear
- * of any switch that has two homes or a rival.
+ * <p>A restart never looks like that, since an incarnation measures only epochs that began after
+ * its start. If it sends a report that it inherited, it names the one that measured it. Two
+ * incarnations may have different homes, so coordinators tell each other what they hear of any
+ * switch that has two homes or a rival.
  *
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
  * so it is taken for dead once it has been silent for as long as a late report is awaited. A switch
@@ -67,6 +69,9 @@ final class Incarnations {
 
     boolean connectedLast = true;
 
+    /** As it last named any. */
+    List<Predecessor> predecessors = List.of();
+
     Run(Identity identity, long incarnation, long beganMs) {
       this.identity = identity;
       this.incarnation = incarnation;
@@ -85,6 +90,16 @@ final class Incarnations {
                   .setRunningMs(lastHeardMs - beganMs))
           .setAgoMs(now - lastHeardMs)
           .build();
+    }
+
+    /** The incarnation that measured the report of that epoch which this one sends. */
+    long authorOf(long epoch) {
+      for (Predecessor each : predecessors) {
+        if (each.getFirstEpoch() <= epoch && epoch <= each.getLastEpoch()) {
+          return each.getIncarnation();
+        }
+      }
+      return incarnation;
     }
 
     boolean ranIn(long epoch, long clusterAheadMs) {
@@ -124,6 +139,9 @@ final class Incarnations {
       run.comebacks += run.connectedLast ? 0 : 1;
       run.connectedLast = true;
       runs.forEach(other -> other.connectedLast = false);
+    }
+    if (status.getPredecessorsCount() > 0) {
+      run.predecessors = status.getPredecessorsList();
     }
     run.hasNews = true;
     if (run.isRival) {
@@ -211,15 +229,23 @@ final class Incarnations {
   }
 
   /**
-   * Whether another incarnation of the switch ran during the epoch.
+   * Whether an incarnation of the switch ran during the epoch, besides the one that measured this
+   * one's report of it.
    *
    * @param clusterAheadMs the cluster's time less this node's monotonic clock
    */
   boolean hadAnother(Identity from, long incarnation, long epoch, long clusterAheadMs) {
     List<Run> runs = bySlot.getOrDefault(slotOf(from), List.of());
+    long author = incarnation;
     for (Run run : runs) {
-      if (run.incarnation != incarnation && run.ranIn(epoch, clusterAheadMs)) {
-        runs.forEach(each -> each.isRival |= each == run || each.incarnation == incarnation);
+      author = run.incarnation == incarnation ? run.authorOf(epoch) : author;
+    }
+    for (Run run : runs) {
+      if (run.incarnation != author && run.ranIn(epoch, clusterAheadMs)) {
+        // An inherited report says nothing of who runs now.
+        if (author == incarnation) {
+          runs.forEach(each -> each.isRival |= each == run || each.incarnation == incarnation);
+        }
         return true;
       }
     }
