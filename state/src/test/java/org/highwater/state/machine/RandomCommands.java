@@ -197,11 +197,7 @@ final class RandomCommands {
               ChangeAlertRule.newBuilder()
                   .setPaused(rule % 2 == 0)
                   .setRule(
-                      AlertRule.newBuilder()
-                          .setNumber(rule)
-                          .setQuery(number)
-                          .setDestination(name())
-                          .setOnKeys(true)
+                      state.alerts().find(rule).orElse(AlertRule.getDefaultInstance()).toBuilder()
                           .setHoldDownEpochs(2)));
       case REMOVE_ALERT_RULE -> command.setRemoveAlertRule(rule);
       case ALERTS_DELIVERED -> command.setAlertsDelivered(alerts(rule));
