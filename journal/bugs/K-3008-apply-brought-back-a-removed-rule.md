@@ -12,7 +12,7 @@ A rule that somebody removed during a run stood again under a new id.
 
 ## Fix
 
-That request is gone, and a change in place of a removed rule gets a 404. `HandoverTest`, which held the second request, went with it.
+That request is gone, and a change in place of a removed rule gets a 404. `HandoverTest` and `RefusedChangesTest.aRuleForRoutesStaysWhileItsSuccessorWaitsForNarrowerRules` went with it: they tested waits for narrower rules, which no longer exist.
 
 ## Test
 

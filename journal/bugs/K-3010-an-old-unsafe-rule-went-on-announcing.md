@@ -18,6 +18,8 @@ Every delivery carries the hazards, whatever its destination is declared to be. 
 
 `RuleChangesTest.anEarlierReleasesRuleAwaitsApprovalOnlyIfItIsUnsafe`.
 
+The script, which needs a build of `2fe60105`, was not run again.
+
 ## Cost
 
 Such a rule's standing routes go at the upgrade until they are approved. The changelog has the step.
