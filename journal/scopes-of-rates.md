@@ -35,6 +35,22 @@ The old proof that no wait can help was right, and missed that the two routers d
 
 A router that states rates less than once a minute is `missing` between them, whatever the settings. Cisco's default is ten minutes.
 
+These are the thread's nanoseconds for a record in `Collector.accept`, with all the fixes to the input. A throwaway harness fed it 5.4 million random IPFIX flows, and took the median of nine passes. The old and new builds ran in turn, on 4 of 32 cores at a load of about 40, so differences under a third are noise.
+
+| records | before, three runs | after |
+| --- | --- | --- |
+| unsampled, 20 in a datagram | 133, 132, 139 | 186, 139, 129 |
+| the same, one in a datagram | 407, 344, 307 | 352, 288, 308 |
+| of one named sampler | 119, 173, 163 | 150, 145, 122 |
+| of 48 ports at random, each with its rate | 177, 169, 176 | 186, 196, 183 |
+| with totals beside their deltas | 140, 110, 107 | 396, 421, 455 |
+
+The first version built a map of each record's names, and took 465 to 543 ns for the ports. Each template now caches by an array of values. Totals cost two inserts into [a large set](bugs/I-3304-deltas-of-zero.md), and took 720 ns until its tables were reused.
+
+All 13 usual set-ups contribute to 12 of 12 epochs on real processes, with the facts that `source check` prints, which include no new one. Huawei's is `degraded`, by its times in whole seconds.
+
 ## The test
 
-`RandomExportersTest` plays 180 seeded routers of one to three domains, with eight kinds of scope, biflows, totals, both directions and eight faults, and knows their true traffic. No complete epoch may be wrong, and a healthy router must be exact in all.
+`RandomExportersTest` plays 180 seeded routers of one to three domains, with eight kinds of scope, biflows, totals, both directions and eight faults, and knows their true traffic. No complete epoch may be wrong, and a healthy router must be exact in all. The old code fails 78 of them, and 177 of the 394 cases of `IanaRegistryTest`.
+
+`OwnCaptureIT`, `RouterExportsIT` and `CoarseRouterIT` failed once, when three clusters and a build shared four cores. Two showed lost datagrams or a sender that was behind. The first had a `degraded` answer just before its pause, whose cause was not established. Each passed with those cores to itself.

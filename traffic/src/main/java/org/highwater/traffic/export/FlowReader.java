@@ -1,7 +1,5 @@
 package org.highwater.traffic.export;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
@@ -43,11 +41,8 @@ final class FlowReader {
   private final boolean countsOtherDirection;
   private final int absentFields;
 
-  // The rate in the flow holds for records with these values, until the stream changes.
-  private List<Element> namingElements = List.of();
-  private long namingChanges = -1;
-  private Element[] rateElements = {};
-  private long[] rateValues = {};
+  // The rate in the flow holds for records of the same kind, until the stream changes.
+  private final SamplingRates.Lookup rates;
   private long rateChanges = -1;
   private boolean rateCounts;
   private boolean mayBePeriodic;
@@ -64,6 +59,7 @@ final class FlowReader {
     stamps = earlier == null ? new StampResolution() : earlier.stamps;
     replyStamps = earlier == null ? new StampResolution() : earlier.replyStamps;
     flow.template = template.id;
+    rates = stream.rates.new Lookup(template);
     inWholeSeconds = FlowClock.isInWholeSeconds(data, /* reverse= */ false);
     repliesInWholeSeconds = FlowClock.isInWholeSeconds(data, /* reverse= */ true);
     hasOtherCounters = template.otherCounters().any(/* reverse= */ false);
@@ -161,24 +157,10 @@ final class FlowReader {
    * @param counts whether any count or bound will rest on the rate
    */
   private void findRate(DataRecord data, boolean counts, ExportSink sink) {
-    boolean isKnown = rateChanges == stream.changes && (rateCounts || !counts);
-    if (!isKnown && namingChanges != stream.facts.rateChanges) {
-      namingChanges = stream.facts.rateChanges;
-      namingElements = stream.rates.namingElements(template, sink);
-      rateElements =
-          Stream.concat(StatedRate.ELEMENTS.stream().filter(template::has), namingElements.stream())
-              .toArray(Element[]::new);
-      rateValues = new long[rateElements.length];
-    }
-    for (int i = 0; i < rateElements.length; i++) {
-      long value = data.value(rateElements[i]);
-      isKnown &= value == rateValues[i];
-      rateValues[i] = value;
-    }
-    if (!isKnown) {
+    if (rates.advance(data, sink) || rateChanges != stream.changes || (counts && !rateCounts)) {
       rateChanges = stream.changes;
       rateCounts = counts;
-      flow.samplingRate = stream.rates.of(data, namingElements, counts, sink);
+      flow.samplingRate = rates.rate(data, counts, sink);
       mayBePeriodic = flow.samplingRate > 1 && stream.rates.mayBePeriodic(data);
     }
   }

@@ -3,6 +3,8 @@ package org.highwater.traffic.export;
 import static org.highwater.traffic.export.ExportSink.UNSTATED_RATE;
 import static org.highwater.traffic.export.ExportSink.UNUSABLE_RATE;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -75,7 +77,7 @@ final class SamplingRates {
   /** The kinds of record that have a provisional rate, each with the time of the last. */
   private final Map<Map<Element, Long>, Long> provisional = new HashMap<>();
 
-  // These hold until the router's count of changes moves on.
+  // These outlast a template that is sent again, until the router's count of changes moves on.
   private final Map<Map<Element, Long>, Finding> findings = new HashMap<>();
   private long findingsChanges;
 
@@ -237,61 +239,110 @@ final class SamplingRates {
     return statements.values().stream().anyMatch(each -> !each.hasLapsed && each.rate != rate);
   }
 
-  /**
-   * The elements that tell a template's records apart for their rates, until {@link
-   * RouterFacts#rateChanges} moves on. Options that are still to come may name any.
-   */
-  List<Element> namingElements(Template template, ExportSink sink) {
-    boolean mayBeProvisional = sink.promisedRate() != UNSTATED_RATE && !promiseStands(sink);
-    return RateScope.NAMING.stream()
-        .filter(template::has)
-        .filter(
-            each ->
-                each == Element.SAMPLER_ID
-                    || each == RateScope.SAMPLER
-                    || router.namesOfRates.contains(each)
-                    || (mayBeProvisional && statements.isEmpty() && used.isEmpty()))
-        .toList();
-  }
+  /** Finds the rates of one template's records, which it tells apart by a few of their values. */
+  final class Lookup {
+    private final Template template;
+    private final Map<long[], Finding> known =
+        new Object2ObjectOpenCustomHashMap<>(LongArrays.HASH_STRATEGY);
 
-  /**
-   * @param naming what {@link #namingElements} gives for its template
-   * @param counts whether any count or bound will rest on the rate
-   */
-  int of(DataRecord data, List<Element> naming, boolean counts, ExportSink sink) {
-    int rate = StatedRate.in(data, sink.promisedRate());
-    if (!router.flowSelectors.isEmpty()) {
-      return UNUSABLE_RATE;
+    // These and what is known hold until the router's count of changes moves on.
+    private long knownChanges = -1;
+    private List<Element> naming = List.of();
+    private Element[] elements = {};
+    private boolean hasOwnRate;
+
+    /** Of the last record. */
+    private long[] values = {};
+
+    Lookup(Template template) {
+      this.template = template;
     }
-    if (rate != UNSTATED_RATE) {
-      router.carriedRate(rate, sink);
-      return rate;
+
+    /** Takes a record, and says whether it is of another kind than the last. */
+    boolean advance(DataRecord data, ExportSink sink) {
+      boolean differs = knownChanges != router.rateChanges;
+      if (differs) {
+        chooseElements(sink);
+      }
+      for (int i = 0; i < elements.length; i++) {
+        long value = data.value(elements[i]);
+        differs |= value != values[i];
+        values[i] = value;
+      }
+      return differs;
     }
-    if (router.chainsSelectors) {
-      return UNUSABLE_RATE;
+
+    private void chooseElements(ExportSink sink) {
+      // Options that are still to come may name anything.
+      boolean needsAll =
+          sink.promisedRate() != UNSTATED_RATE
+              && !promiseStands(sink)
+              && statements.isEmpty()
+              && used.isEmpty();
+      naming =
+          RateScope.NAMING.stream()
+              .filter(template::has)
+              .filter(
+                  each ->
+                      needsAll
+                          || each == Element.SAMPLER_ID
+                          || each == RateScope.SAMPLER
+                          || router.namesOfRates.contains(each))
+              .toList();
+      elements =
+          Stream.concat(StatedRate.ELEMENTS.stream().filter(template::has), naming.stream())
+              .toArray(Element[]::new);
+      hasOwnRate = elements.length > naming.size();
+      values = new long[elements.length];
+      known.clear();
+      knownChanges = router.rateChanges;
     }
-    if (statements.isEmpty() && router.rates().isEmpty() && promiseStands(sink)) {
-      router.usedUnstatedRate |= counts;
-      return UNSTATED_RATE;
-    }
-    Map<Element, Long> names = RateScope.namesOfTraffic(data, naming);
-    Finding found = find(names, sink);
-    if (!counts) {
+
+    /**
+     * The rate of the record that {@link #advance} last took.
+     *
+     * @param counts whether any count or bound will rest on it
+     */
+    int rate(DataRecord data, boolean counts, ExportSink sink) {
+      int rate = hasOwnRate ? StatedRate.in(data, sink.promisedRate()) : UNSTATED_RATE;
+      if (!router.flowSelectors.isEmpty()) {
+        return UNUSABLE_RATE;
+      }
+      if (rate != UNSTATED_RATE) {
+        router.carriedRate(rate, sink);
+        return rate;
+      }
+      if (router.chainsSelectors) {
+        return UNUSABLE_RATE;
+      }
+      if (statements.isEmpty() && router.rates().isEmpty() && promiseStands(sink)) {
+        router.usedUnstatedRate |= counts;
+        return UNSTATED_RATE;
+      }
+      Finding found = known.get(values);
+      if (found == null) {
+        found = find(RateScope.namesOfTraffic(data, naming), sink);
+        if (known.size() < MAX_KINDS) {
+          known.put(values.clone(), found);
+        }
+      }
+      if (!counts) {
+        return found.rate();
+      }
+      if (found.grounds().isEmpty()) {
+        return provisionalRate(RateScope.namesOfTraffic(data, naming), sink);
+      }
+      use(found, sink.latestArrivalMs());
+      // softflowd has one monitor. A configured rate says that all monitors have it.
+      if (!found.isSure()
+          && found.rate() > 1
+          && found.rate() != sink.promisedRate()
+          && !data.template().isSoftflowds()
+          && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
+        sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
+      }
       return found.rate();
     }
-    if (found.grounds().isEmpty()) {
-      return provisionalRate(names, sink);
-    }
-    use(found, sink.latestArrivalMs());
-    // softflowd has one monitor. A configured rate says that all monitors have it.
-    if (!found.isSure()
-        && found.rate() > 1
-        && found.rate() != sink.promisedRate()
-        && !data.template().isSoftflowds()
-        && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
-      sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
-    }
-    return found.rate();
   }
 
   /** Whether the router is one that sends no rates. A rate of 1 says that it has none to send. */

@@ -13,13 +13,15 @@ public final class SeenTotals {
   private static final int GENERATION = 196_000;
 
   private LongSet newer = new LongOpenHashSet();
-  private LongSet older = LongSet.of();
+  private LongSet older = new LongOpenHashSet();
 
   /** Returns whether it had been seen. */
   public boolean see(long hash) {
     if (newer.size() == GENERATION) {
+      LongSet oldest = older;
+      oldest.clear();
       older = newer;
-      newer = new LongOpenHashSet();
+      newer = oldest;
     }
     return !newer.add(hash) || older.contains(hash);
   }
