@@ -11,3 +11,5 @@
 **Test.** `LabelLookupTest` holds it to the switches' way on labels with odd spellings, and checks that it is built once.
 
 **Cost.** About 15 MB on a coordinator for each version of a full list that admission uses, held softly (reasoned, not measured).
+
+**On real processes,** with four cores of a busy machine (a load of 55 to 100 on 32). All 500 queries were admitted, in a run of 69 s that also starts the lab and measures for about 40 s. Idle coordinators then used 0.46 cores, against 0.37 with the same customers named by prefix. Plain submissions took 0.1 to 1.9 s, against 0.1 to 1.4 s.

@@ -11,3 +11,5 @@
 **Test.** `HostileSheetsTest`, as in [H-3801](H-3801-one-csv-file-ended-a-coordinator.md): such a file takes 0.3 s.
 
 **Cost.** A label that is padded to over 256 characters with unseen ones is refused.
+
+**On real processes,** with four cores of a busy machine (a load of 55 to 100 on 32). The file gets a 400, and another owner's imports took 0.2 to 0.3 s. An earlier run had one core for the whole lab, beside a build. There one of three imports still got no reply in 15 s, which was not traced further.

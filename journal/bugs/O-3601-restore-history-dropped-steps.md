@@ -11,3 +11,5 @@
 **Test.** `SeriesTest.aPageIsNotAcknowledgedUntilItIsInAMajoritysFiles`.
 
 **Cost.** A restore runs at the speed of the disks, one page at a time.
+
+**On real processes,** with four cores of a busy machine (a load of 55 to 100 on 32). A history of 389 MB took 141 s, of which 110 had the slow syncs. No step was dropped, and all 80 series could be read.

@@ -11,3 +11,5 @@
 **Test.** `SeriesTest.editsCostAStepNoneOfItsKeys`, with renames and with edits of delta.
 
 **Cost.** A step with many real edits is larger, up to the 5 MB at which it is cut.
+
+**On real processes,** with four cores of a busy machine (a load of 55 to 100 on 32). The point listed all 14,000 keys, with an `unlisted_upper` of 0.52 million.

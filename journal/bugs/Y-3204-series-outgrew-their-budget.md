@@ -11,3 +11,5 @@
 **Test.** `SeriesTest.seriesStayWithinTheirBudgetWhateverTheTraffic`.
 
 **Cost.** With nothing unreserved, a flood's steps lose accuracy although the disk is not yet full. Their bounds stay true. A step with no key still takes some 50 bytes for each version.
+
+**On real processes,** with four cores of a busy machine (a load of 55 to 100 on 32). The same three minutes left 0.75 MB.
