@@ -27,7 +27,7 @@ Two other designs were rejected by reasoning. Resuming the old incarnation needs
 
 ## Test
 
-`SwitchRestartIT` kills a real switch during its cut, and during an outage, and holds every revision to the oracle. Its first version read only revision 0, and so could not pass for the cut. `ReportHandoverTest` damages and shortens a file at every byte. `IncarnationsTest` has the rule for authors.
+`SwitchRestartIT` kills a real switch during its cut, and during an outage, and holds every revision to the oracle. With the handover taken out, the case of the outage fails. Its first version read only revision 0, and so could not pass for the cut. `ReportHandoverTest` damages and shortens a file at every byte. `IncarnationsTest` has the rule for authors.
 
 ## Cost
 

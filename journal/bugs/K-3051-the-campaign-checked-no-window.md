@@ -16,7 +16,7 @@ The runs that add queries of their own have a mix of 25. Each run now names the 
 
 ## Test
 
-`CampaignTest` runs the script with a stand-in for the runs. The whole campaign was not run again.
+`CampaignTest` runs the script with a stand-in for the runs. Short real runs of windows and of changes, with a mix of 25, each checked their promise and passed. The whole campaign was not run again.
 
 ## Cost
 
