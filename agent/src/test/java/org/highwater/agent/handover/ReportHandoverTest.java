@@ -2,7 +2,6 @@ package org.highwater.agent.handover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReportHandoverTest {
   private static final EpochTrailer WHOLE = new EpochTrailer(1, 1, 0, 0, 1);
@@ -49,8 +49,8 @@ class ReportHandoverTest {
     FrameBuilder begin(long epoch) {
       FrameBuilder frames =
           new FrameBuilder(
-              (frameEpoch, frame, sealed) -> {
-                enqueue(frameEpoch, frame, sealed);
+              (frameEpoch, frame, isLast) -> {
+                enqueue(frameEpoch, frame, isLast);
                 handover.keep(frameEpoch, incarnation, frame);
               });
       frames.open(epoch);
@@ -111,7 +111,8 @@ class ReportHandoverTest {
     assertThat(third.buffer.get(11L)).containsExactlyElementsOf(first.buffer.get(11L));
     assertThat(third.buffer.get(13L)).containsExactlyElementsOf(second.buffer.get(13L));
     assertThat(third.handover.predecessors())
-        .map(each -> each.getIncarnation() + ": " + each.getFirstEpoch() + "-" + each.getLastEpoch())
+        .map(
+            each -> each.getIncarnation() + ": " + each.getFirstEpoch() + "-" + each.getLastEpoch())
         .containsExactly("2: 13-13", "-1: 10-11");
   }
 
@@ -216,7 +217,8 @@ class ReportHandoverTest {
 
   @Test
   @ExpectedToFail(
-      value = "K-3001: a switch that cannot write its state directory keeps nothing for its successor",
+      value =
+          "K-3001: a switch that cannot write its state directory keeps nothing for its successor",
       withExceptions = AssertionError.class)
   void reportsOutlastARestartThoughTheFolderCouldNotBeWritten() throws IOException {
     Path obstacle = Files.createDirectory(folder.resolve("lock"));
