@@ -1,6 +1,6 @@
 # G-971. A revocation in a quiet hour lowered a promised envelope
 
-**Fixed.** A query that is priced afresh after a revocation keeps at least the envelope that it was admitted with.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). A query that is priced afresh after a revocation keeps at least the envelope that it was admitted with.
 
 ## How it showed
 

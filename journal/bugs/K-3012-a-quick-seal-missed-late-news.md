@@ -1,6 +1,6 @@
 # K-3012. A capture's quick seal missed late drops and late frames
 
-**Fixed.**
+**Partly fixed;** [the rest is open](../../README.md#known-issues).
 
 ## How it showed
 

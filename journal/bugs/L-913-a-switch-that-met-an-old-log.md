@@ -1,6 +1,6 @@
 # L-913. A switch that had met an old log was refused for good
 
-**Fixed.** Once the time is proven, a coordinator serves a minority of switches with another log's receipts.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). Once the time is proven, a coordinator serves a minority of switches with another log's receipts.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # L-972. A switch that contradicted a sole voter's clock counted as its witness
 
-**Fixed.** After a forced start, a sole voter with a slow clock could begin, and so could publish an epoch again.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). After a forced start, a sole voter with a slow clock could begin, and so could publish an epoch again.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # M-901. A slow switch's revision comes 30 s late if another switch dies with its home
 
-**Fixed.**
+**Partly fixed;** [the rest is open](../../README.md#known-issues).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # R-942. Restarted coordinators forgot that two processes had run as one switch
 
-**Fixed.** The switch remembers, and tells them.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). The switch remembers, and tells them.
 
 ## How it showed
 

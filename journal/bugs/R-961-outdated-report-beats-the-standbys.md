@@ -1,6 +1,6 @@
 # R-961. A collector's outdated report is preferred to the other's good one
 
-**Fixed.** A router with two collectors could be `missing` from a query, or degrade it, although one collector was healthy throughout.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). A router with two collectors could be `missing` from a query, or degrade it, although one collector was healthy throughout.
 
 ## How it showed
 

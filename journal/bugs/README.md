@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../docs/known-issues.md#open-bugs) list those that are still open.
+Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../README.md#known-issues) list those that are still open.
 
 ## Saved data, lists and series
 
@@ -734,6 +734,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [SC-2](SC-2-a-hundred-thousand-switches-miss-the-deadline.md). 100,000 switches miss the deadline
 - [K-2021](K-2021-large-epochs-do-not-wait-for-copies.md). With an aggregator away, a second failure could lose a report that a revision needed
 - [K-3051](K-3051-the-campaign-checked-no-window.md). The campaign's run of windows checked nothing
+- [K-3055](K-3055-the-readme-hid-open-bugs.md), [K-3056](K-3056-the-guarantees-claimed-too-much.md), [K-3057](K-3057-figures-of-an-earlier-commit.md). The README and the guarantees hid open bugs
 
 ## Backlogs, found at `eb42b7bc` and since
 

@@ -1,6 +1,6 @@
 # Y-1. A coordinator was ready before it had copied its history
 
-**Fixed.** `/readyz` waits for the steps that another coordinator may have.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). `/readyz` waits for the steps that another coordinator may have.
 
 ## How it showed
 

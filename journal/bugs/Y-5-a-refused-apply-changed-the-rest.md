@@ -1,6 +1,6 @@
 # Y-5. A refused `apply` changed everything else
 
-**Fixed.** A refusal leaves things as they were.
+**Partly fixed;** [the rest is open](../../README.md#known-issues). A refusal leaves things as they were.
 
 ## How it showed
 

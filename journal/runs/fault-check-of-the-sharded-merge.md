@@ -78,7 +78,7 @@ Six checks need `--live` or `--attack`, so the campaign does not exercise them: 
 | A late report's 10 s, counted from its arrival | The simulation. A client cannot see arrivals, so the check allows 10 s more |
 | `ok` without a third of a large fleet | `MissingSwitchesTest` |
 | The deadline at full size, or with long round trips | [The runs of `kestrel`](kestrel.md) |
-| The deadline when the coordinators' links are full | The simulation, in which [three cases fail](test-changes.md#every-change-since-773209c7), and `lab/overload`, [which fails too](../../docs/known-issues.md#open-bugs) |
+| The deadline when the coordinators' links are full | The simulation, in which [three cases fail](test-changes.md#every-change-since-773209c7), and `lab/overload`, [which fails too](../../README.md#known-issues) |
 | Traces are read as stated; bounds on routers' samples; long flows; a switch with a gap says why | The traffic module's tests, `RouterExportsIT` and `AwkwardInputIT`, with no failing node |
 | Prefix lists, `device`, `in_if`, rates in query text, and `/v1/answers/metrics` | `CustomersIT` and unit tests |
 | Alerts and routes by BGP | `AlertsIT` and `MitigationIT` |

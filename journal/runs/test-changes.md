@@ -305,7 +305,7 @@ The seeds, faults and invariants of `lab sim` are the same. [A second reader's v
 | `OkInsideEnvelope` skips a storm's epochs in the two new scenarios with storms | Their traffic is beyond the envelope | Unchanged in the standard scenario |
 | `Accurate` no longer copies the exact count | Speed | The same checks |
 | `BacklogTest` lost its case of a full uplink | The rule is gone | The other cases are unchanged |
-| New, and changed after it failed: `NARROW_LINK` has a queue of a second, and not 50 ms | It is meant to be the campaign's `slow-link` | **No.** With 50 ms, 2 of 400 seeds fail, which is [a known gap](../../docs/known-issues.md#open-bugs) |
+| New, and changed after it failed: `NARROW_LINK` has a queue of a second, and not 50 ms | It is meant to be the campaign's `slow-link` | **No.** With 50 ms, 2 of 400 seeds fail, which is [a known gap](../../README.md#known-issues) |
 | New, and changed after it failed: `FullLinksTest` asks five coordinators at 0.7 only to recover, and `SimulationTest` runs seeds 1 to 16 of `FULL_LINKS`, and not 49 to 64 | They miss the deadline by up to 0.4 s, and seed 60 by 65 ms | **No.** Both are listed as known gaps |
 | `NEW_QUERY` also dates a query by its `submitted_at_ms`, if only a retry got the 201 | [Seed 7101](log-under-load.md#the-query-that-broke-new_query) saved a query in the millisecond in which the majority died. The guarantees allow for that, and so did the check, but it went by a 201 that came 18 s later | It excuses one more case, in the same window of 51 ms. It takes the system's word for the time, kept between the first attempt and the 201. Queries whose first attempt was answered are checked as before, and `CheckerTest` has a case on each side |
 
@@ -376,7 +376,7 @@ It also passed a refusal that stated more room than the query needed. Now the ro
 The 60 runs in virtual time were not repeated. The percentage that the check prints leaves out the refusals that it accepts, so it can say 100% when some were refused.
 
 **The three open rows** are new tests, so nothing that was checked at 773209c7 was lost. But their first form was right, and the system fails it. The first two cases have since been restored as disabled tests, which CI is told to allow, so they record the failures and check nothing.
-The short queue has no test. All three stay open until [the gaps](../../docs/known-issues.md#open-bugs) are closed.
+The short queue has no test. All three stay open until [the gaps](../../README.md#known-issues) are closed.
 
 Two changes were not listed:
 
