@@ -26,3 +26,8 @@ Reading found one way to a real loss, too. Each new connection sent the held sea
 ## Cost
 
 `SwitchStatus` and `Downstream` each have a new field. The switch remembers only the last other process. After the second process ends, the switch's reports still wait for 30 s, and each restart of a coordinator in that time can begin the wait again.
+
+## What is left
+
+Two other processes in turn, and then a restart of all coordinators that loses their saved reports, have the switch counted in the first one's epochs. `OutagesTest.twoOtherProcessesInTurnCostTheirSwitchTheEpochsOfBothThoughAllSavedReportsAreLost` is marked as expected to fail.
+With the saved reports intact, six simulated cases left out exactly the right epochs, probably since a seal that was left out is saved as such.

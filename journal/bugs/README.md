@@ -25,6 +25,19 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-3202](Y-3202-edits-cost-a-step-its-keys.md). Edits, even renames, cost a step its keys and its promised accuracy
 - [L-3703](L-3703-a-bad-bit-stopped-every-series.md). One bad bit in the leader's store stopped every series
 
+## Incidents and windows by label, found at `eb42b7bc` and open
+
+- [C-4201](C-4201-a-new-leader-records-an-attack-twice.md). A change of leader records one attack as two incidents
+- [C-4202](C-4202-a-narrowed-attack-cannot-be-printed.md). An attack that narrows has a report that cannot be printed
+- [C-4203](C-4203-a-peaks-upper-bound-is-too-low.md). An incident's peak has an upper bound far below the attack
+- [C-4204](C-4204-ended-attacks-are-recorded-again.md). After an outage of two minutes, attacks that had ended are recorded again
+- [C-4205](C-4205-an-ended-flood-hides-a-carpet.md). A flood that has ended hides a later attack on its prefix from the incidents
+- [C-4206](C-4206-an-attack-early-in-an-outage-is-not-recorded.md). An attack early in a long outage is in no incident and no scrape
+- [C-4207](C-4207-an-attack-in-an-outage-loses-its-start.md). An attack that begins while the majority is away loses its start and its peak
+- [PF-4103](PF-4103-an-edit-restarts-another-window.md). An edit of one query restarts the window of another
+- [PF-4104](PF-4104-a-window-is-counted-at-a-former-limit.md). A window is admitted at the present limits, and counted at a former one
+- [PF-4105](PF-4105-a-grown-list-reserves-no-memory.md). After a list gains customers, a scan elsewhere empties the query by customer
+
 ## The log and its recovery
 
 - [L-1](L-1-forced-start-reuses-ids.md). After a forced start, a standing query was `ok` with no keys, and ids were given out twice

@@ -207,3 +207,10 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Recovery's newer tests, without their fixes](recovery-tests-without-their-fixes.md)
 - [What the check of the send buffer counts](test-changes-send-buffer.md)
 - [Input's replaced tests, read by a second model](test-changes-stated-facts.md)
+
+## Release 0.2.0, from outside
+
+- [4,000 real switches](real-fleet-of-0.2.0.md)
+- [The promises under faults](testing-0.2.0-promises-under-faults.md)
+- [The clients and connectors](testing-0.2.0-clients-and-connectors.md)
+- [The operator's tools](testing-0.2.0-operators-tools.md)

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine.ExitCode;
 
 /** What {@code setup} says of arguments from which no cluster could start. */
@@ -36,6 +37,22 @@ class SetupTest {
 
     assertThat(errors.toString()).contains(file + ": a file of that name exists already");
     assertThat(file).hasContent("kept");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U-3009: cert rotate does not update the machine's folder",
+      withExceptions = AssertionError.class)
+  void aRotatedKeyReachesTheFolderThatGetsDeployed() throws IOException {
+    Path pki = root.resolve("pki");
+    setUp(pki, "hw1");
+    Path key = pki.resolve("coordinators/hw1/hw1.key");
+    String stolen = Files.readString(key);
+
+    Highwater.commandLine()
+        .execute("cert", "rotate", "--dir", pki.toString(), pki.resolve("hw1.pem").toString());
+
+    assertThat(Files.readString(key).equals(stolen)).as("whether it has the stolen key").isFalse();
   }
 
   private int setUp(Path directory, String machine) {

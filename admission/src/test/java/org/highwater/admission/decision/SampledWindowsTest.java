@@ -6,9 +6,13 @@ import java.nio.charset.StandardCharsets;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SampledWindowsTest {
   private final TestNetwork network = new TestNetwork(AdmissionSettings.withHeadroom(2));
@@ -42,6 +46,32 @@ class SampledWindowsTest {
     double offered = refused.offers().threshold().orElseThrow();
     assertThat(offered).isLessThanOrEqualTo(0.01);
     assertThat(assess(offered, 300, 4_096)).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  /** A tenth of the records go to the rare port, so the flood has 4 Gbps. */
+  @Test
+  @ExpectedToFail(
+      value = "S-3904: accuracy is predicted for today's matching traffic, and not the envelope's",
+      withExceptions = AssertionError.class)
+  void anAlarmThatIsAdmittedBeforeAFloodIsAccurateEnoughInOneInsideItsEnvelope() {
+    Query alarm =
+        QueryText.parse("SELECT dst_ip WHERE dst_port = 123 HAVING SUM(bytes) > 4 Gbps WITHIN 25%");
+    TestNetwork router = new TestNetwork(AdmissionSettings.withHeadroom(2), 1);
+    TrafficStats.Input input =
+        new TrafficStats.Input(new InputSampling(4_096, 1_500, 0, 0), 0, 0, 0);
+    Verdict before =
+        router.carry(device -> router.stats(device, 8_000_000, 0, input)).assess(alarm);
+    router.rarePort = 123;
+    Verdict during =
+        router.carry(device -> router.stats(device, 25_000_000, 0, input)).assess(alarm);
+
+    if (during instanceof Verdict.Refused refused && refused.budget() == Budget.ACCURACY) {
+      assertThat(before instanceof Verdict.Admitted admitted ? admitted.envelope().total() : 0)
+          .as("the envelope that is promised, in bytes")
+          .isLessThan(2.5e9);
+    } else {
+      assertThat(during).isInstanceOf(Verdict.Admitted.class);
+    }
   }
 
   @Test

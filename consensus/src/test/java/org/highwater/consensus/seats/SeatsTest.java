@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Random;
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a hears from b. */
 class SeatsTest {
@@ -50,6 +51,24 @@ class SeatsTest {
     assertThat(b.isUnseated()).isTrue();
     b.claim("b:1", random);
     assertThat(actsOnBWithItsClockAt(0)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L-3701: one node that has gained time ends the runs of all its peers",
+      withExceptions = AssertionError.class)
+  void aNodeThatSeesEveryPeerLoseTimeAlikeUnseatsNone() {
+    Seats c = seated("c");
+    for (long gainedMs : new long[] {0, 1_000}) {
+      a.hear("b", b.vector(), nowMs - gainedMs, nowMs);
+      a.hear("c", c.vector(), nowMs - gainedMs, nowMs);
+      b.hear("c", c.vector(), nowMs, nowMs);
+      c.hear("b", b.vector(), nowMs, nowMs);
+      nowMs += 200;
+    }
+
+    b.learn(a.table());
+    assertThat(b.isUnseated()).as("whether b is unseated").isFalse();
   }
 
   @Test

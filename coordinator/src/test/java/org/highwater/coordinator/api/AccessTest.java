@@ -8,13 +8,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.state.machine.Samples;
 import org.highwater.state.message.Role;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessTest extends TwoNodes {
   private static final String ANA = "\"owner\": \"ana\", \"role\": \"operator\"";
@@ -61,6 +64,26 @@ class AccessTest extends TwoNodes {
     String rotated = a.issue(ANA).text("token");
     assertThat(a.send(rotated, "DELETE", "/v1/queries/q-1", null).status()).isEqualTo(200);
     assertThat(a.send(ADMIN, "DELETE", "/v1/queries/q-2", null).status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-3024: a coordinator that is cut off judges tokens by its own state",
+      withExceptions = AssertionError.class)
+  void aRevokedTokenReadsNothingAtACoordinatorThatIsCutOff() {
+    Response issued = a.issue(ANA);
+    long epoch = a.submit().number("first_epoch");
+    passEpochs(3);
+    a.publish(List.of(Samples.answer(1, epoch, 0, "0-15")));
+    String path = "/v1/queries/q-1/answers/" + epoch;
+    assertThat(b.send(issued.text("token"), "GET", path, null).status()).isEqualTo(200);
+    b.log().cutOff = true;
+    a.send(ADMIN, "DELETE", "/v1/tokens/" + issued.text("id"), null);
+    passEpochs(12);
+
+    assertThat(b.send(issued.text("token"), "GET", path, null).status())
+        .as("a minute after the revocation")
+        .isIn(401, 503);
   }
 
   @Test

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.identity.Authority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rule names these destinations, so nothing is sent to them. */
 class DestinationSecretsTest extends TwoNodes {
@@ -90,6 +94,24 @@ class DestinationSecretsTest extends TwoNodes {
         .contains("noc.invalid")
         .doesNotContain("swordfish", "sesame");
     assertThat(a.backend.state().alerts().destinations().getFirst().getUrl()).endsWith("swordfish");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-3025: secrets are saved as they were given",
+      withExceptions = AssertionError.class)
+  void noFileOfASnapshotShowsASecret() throws IOException {
+    put("https://noc.invalid", BASIC);
+    Path snapshot = directory.resolve("snapshot");
+    a.backend.state().saveTo(snapshot);
+
+    try (Stream<Path> files = Files.walk(snapshot)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains("open sesame"))
+            .as("whether %s has the password", file.getFileName())
+            .isFalse();
+      }
+    }
   }
 
   @Test

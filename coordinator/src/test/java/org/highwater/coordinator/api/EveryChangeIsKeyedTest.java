@@ -13,6 +13,7 @@ import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A late copy of any change has the first reply and no effect, whatever has happened since. */
 class EveryChangeIsKeyedTest extends TwoNodes {
@@ -123,6 +124,19 @@ class EveryChangeIsKeyedTest extends TwoNodes {
 
     assertThat(late.text("code")).isEqualTo("superseded");
     assertThat(b.get("/v1/overview").json()).isEqualTo(on.json());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-3003: the enabling of a token keeps no key",
+      withExceptions = AssertionError.class)
+  void aRetriedEnablingOfATokenHasTheFirstReply() {
+    String path = "/v1/tokens/" + a.issue("\"owner\": \"ana\", \"role\": \"viewer\"").text("id");
+    Response first = a.send(ADMIN, "POST", path + "/enable", null, KEY, "k");
+    a.send(ADMIN, "DELETE", path, null);
+
+    assertThat(b.send(ADMIN, "POST", path + "/enable", null, KEY, "k").json())
+        .isEqualTo(first.json());
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.highwater.core.query.Query;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** K-7. Envelopes that a stolen key's claims raised are priced afresh once it is revoked. */
 class RevokedClaimsTest extends TwoNodes {
@@ -66,6 +67,27 @@ class RevokedClaimsTest extends TwoNodes {
     JsonNode query = a.get("/v1/queries?pending=await").json().at("/queries/0");
     assertThat(query.path("version").asInt()).isEqualTo(3);
     assertThat(total(query)).isEqualTo(10 * quiet);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "G-971: any revocation takes back a growth of over four times",
+      withExceptions = AssertionError.class)
+  void anEnvelopeThatHasGrownDoesNotShrinkWhenAnUnusedCertificateIsRevoked() throws IOException {
+    a.submit();
+    double grown = 10 * total(a.get("/v1/queries/q-1").json());
+    raise(1, grown);
+    RevokedClaims claims =
+        new RevokedClaims(a.backend.state(), a.backend.admissionWithFreshStats());
+    claims.follow(100);
+
+    a.revoke("abc");
+    claims.follow(110);
+    claims.dueEdits(112).forEach(a.periodicCommands::propose);
+    passEpochs(1);
+
+    assertThat(total(a.get("/v1/queries?pending=await").json().at("/queries/0")))
+        .isGreaterThanOrEqualTo(grown);
   }
 
   /** As an edit in a busier hour would. */

@@ -19,6 +19,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A label that has left its list keeps its last limit while a window holds its traffic. */
 class DepartedLabelsTest {
@@ -136,6 +138,43 @@ class DepartedLabelsTest {
     replica.state.loadFrom(directory.resolve("snapshot"));
     assertThat(plan().lists().getLast().formerLimits())
         .isEqualTo(submitted.lists().getLast().formerLimits());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-4103: all windows by a column look back as far as its oldest user",
+      withExceptions = AssertionError.class)
+  void anEditOfOneWindowDoesNotLowerWhatAnotherIsCountedAt() {
+    PlannedQuery older =
+        replica.submit("SELECT dst_ip@customers HAVING SUM(bytes) > 5000 OVER 5m WITHIN 10%");
+    run(3);
+    put(Map.of("big", 90_000, "small", 700));
+    run(3);
+    submit();
+    double before = leastOfNewestIn(now());
+
+    replica.request(AdmissionCodec.editKeepingReservation(older, QUERY, plan().version()));
+    run(3);
+
+    assertThat(leastOfNewestIn(now())).as("a fall restarts the window").isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-4104: a window is counted at limits from before it began",
+      withExceptions = AssertionError.class)
+  void aNewWindowIsCountedAtTheLimitAtWhichItWasPriced() {
+    submit();
+    put(Map.of("big", 90_000, "small", 700));
+    run(3);
+    double priced = plan().atLeastThreshold(QUERY, PlannedQuery.STANDING).threshold().value();
+    submit();
+
+    assertThat(leastOfNewestIn(now())).isEqualTo(priced);
+  }
+
+  private double leastOfNewestIn(long epoch) {
+    return plan().activeIn(epoch).getLast().query().threshold().value();
   }
 
   private static double leastIn(Plan plan, long epoch) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Against a provider on loopback that says what a sound one never would. */
 class ProviderTest {
@@ -114,6 +115,30 @@ class ProviderTest {
   void aRequestToSlowDownIsToldFromAWait() {
     served.put("/token", new Served(400, "{\"error\": \"slow_down\"}"));
     assertThatThrownBy(this::signOn).hasMessageContaining("fewer requests");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X-4005: a 429 is taken for an outage before its body is read",
+      withExceptions = AssertionError.class)
+  void aRequestToSlowDownIsUnderstoodWithStatus429() {
+    served.put("/token", new Served(429, "{\"error\": \"slow_down\"}"));
+    assertThatThrownBy(this::signOn).hasMessageContaining("fewer requests");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "X-4009: the device flow has no PKCE",
+      withExceptions = AssertionError.class)
+  void theDeviceFlowSendsAChallenge() throws Exception {
+    discover(", 'device_authorization_endpoint': 'URL/device'");
+    serve(
+        "/device",
+        "{'device_code': 'd', 'user_code': 'u', 'verification_uri': '"
+            + issuer
+            + "', 'expires_in': 60}");
+    provider().authorizeDevice();
+    assertThat(received.get("/device")).contains("code_challenge=");
   }
 
   @Test
@@ -212,6 +237,10 @@ class ProviderTest {
   }
 
   private Provider.Person person() throws Exception {
+    return provider().redeem(new DeviceCode("code")).orElseThrow();
+  }
+
+  private Provider provider() throws Exception {
     SignOnConfig config =
         new SignOnConfig(
             URI.create(issuer),
@@ -222,6 +251,6 @@ class ProviderTest {
             "groups",
             Duration.ofHours(1),
             List.of());
-    return new Provider(config).redeem(new DeviceCode("code")).orElseThrow();
+    return new Provider(config);
   }
 }

@@ -495,6 +495,27 @@ class OutagesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "R-942: a switch remembers only the last other process",
+      withExceptions = AssertionError.class)
+  void twoOtherProcessesInTurnCostTheirSwitchTheEpochsOfBothThoughAllSavedReportsAreLost() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    for (int turn = 0; turn < 2; turn++) {
+      timeline.runUntil(Epochs.startMs(EPOCH + 2 * turn) + 2_900);
+      Host other = cluster.startDuplicateOf(0, new SplittableRandom(turn));
+      timeline.runUntil(Epochs.startMs(EPOCH + 2 * turn + 1) + 3_000);
+      cluster.network.crash(other, false);
+    }
+    timeline.runUntil(timeline.nowMs() + 1_000);
+    restartAll(1_000);
+    cluster.coordinators.forEach(coordinator -> coordinator.disk.erase());
+    timeline.runUntil(timeline.nowMs() + 70_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 3)).hasSize(4);
+  }
+
+  @Test
   void aSwitchThatMissedSixtyEditsIsRevisedInTime() {
     start(Scenario.STANDARD);
     submit("src_ip");
@@ -516,6 +537,14 @@ class OutagesTest {
     assertThat(missingLongAfterEdits(17)).hasSize(3).allMatch(each -> each.endsWith("lacks 0"));
     timeline.runUntil(timeline.nowMs() + Epochs.LENGTH_MS);
     assertThat(missingFrom(EPOCH + 26, EPOCH + 26)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-18: only 16 superseded measurements are kept",
+      withExceptions = AssertionError.class)
+  void aSwitchThatMissedSeventeenEditsMinutesAgoIsRevisedInTime() {
+    assertThat(missingLongAfterEdits(17)).isEmpty();
   }
 
   private List<String> missingLongAfterEdits(int edits) {

@@ -1,0 +1,21 @@
+# C-4206. An attack early in a long outage is in no incident and no scrape
+
+**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+
+## How it showed
+
+The coordinator was down for 8 minutes, and three floods came in the first. Their answers were published afterwards, and the webhook heard of each. None got an incident, and no scrape had them. It showed in 3 runs of 3, at a load average of about 80, and not after two minutes.
+
+The incidents' half is a race: of two outages of 7.5 minutes, one lost them and one did not.
+
+## Cause
+
+Incidents learn of alerts only from a rule's progress, which forgets one 64 epochs after its end (`AlertTracker.forgetOldestEnded`). A backlog can pass through that before the recorder has read its epochs. A scrape reads only the newest 64 epochs (`RecentKeys.MAX_EPOCHS`), which is meant, though no page says so.
+
+## Fix
+
+None has been tried. The tester proposed to keep an ended alert until the recorder has passed its epochs.
+
+## Test
+
+`RecordedAttacksTest.anAttackEarlyInAnOutageOfEightMinutesIsRecorded` is marked as expected to fail. The same case passes without its trigger. It publishes the whole backlog between two polls of the recorder, and does not cover the scrape.

@@ -1,0 +1,19 @@
+# PF-4103. An edit of one query restarts the window of another
+
+**Open.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
+
+## How it showed
+
+A customer's limit was raised, and a window of five minutes by that column was submitted afterwards. An older window was then edited to use the same column. The newer one restarted at once, and its next answers were `ok` and lacked a key that had been over its limit. They are true of the `window_start_epoch` that they state, but an alert would lapse or come late. It showed in 2 runs of 2, and not with an edit to a plain threshold.
+
+## Cause
+
+`QueryState.windowedColumns` keeps, for each column, the first epoch of the oldest query that uses it, and the list has one set of former limits from then on. `Plan.atLeastThreshold` applies that set to every window, also for epochs before the query's own first. So the edit lowers the other query's least threshold, and `WindowRestarts.asksMore` restarts it.
+
+## Fix
+
+None has been tried. The tester proposed to look back no further than the query's own first epoch.
+
+## Test
+
+`DepartedLabelsTest.anEditOfOneWindowDoesNotLowerWhatAnotherIsCountedAt` is marked as expected to fail.

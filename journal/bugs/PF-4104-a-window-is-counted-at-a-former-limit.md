@@ -1,0 +1,21 @@
+# PF-4104. A window is admitted at the present limits, and counted at a former one
+
+**Open.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
+
+## How it showed
+
+A window by labels' limits got a 422 for the list's least value. That value was raised, and the query was admitted once the new version held. From its second epoch it was `degraded`, with an epsilon of 2 for 0.2, at half of its envelope. That lasts until the old version is a window's length ago.
+
+A new query meets it if any older window uses the column. A standing window meets it when it is edited to use the column. Each way showed in its one run, and neither without the low limit.
+
+## Cause
+
+Admission prices the query by the list's newest version. Each epoch counts it by the former limits of the last window's length, even from before this query or this window began. [PF-4103](PF-4103-an-edit-restarts-another-window.md) has the same root.
+
+## Fix
+
+None has been tried. The tester proposed to look back no further than the epoch from which this window has run by that column, and to price whatever is still looked back at.
+
+## Test
+
+`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced` is marked as expected to fail.
