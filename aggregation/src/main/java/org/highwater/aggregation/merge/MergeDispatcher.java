@@ -338,6 +338,14 @@ public final class MergeDispatcher {
     return provisional(epoch).anyMatch(merge -> merge.isNearlyDone);
   }
 
+  /** Whether a merge of the epoch with only these participants has come to its last steps here. */
+  public boolean isNearlyDone(long epoch, List<String> among) {
+    return running.values().stream()
+        .map(roles -> roles.merge)
+        .filter(merge -> merge.request.getEpoch() == epoch && !merge.isStopped())
+        .anyMatch(merge -> merge.isNearlyDone && among.containsAll(merge.participants()));
+  }
+
   /**
    * Proposes the answers that the epoch's provisional merge has made here, and will make.
    *

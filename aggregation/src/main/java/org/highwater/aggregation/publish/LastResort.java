@@ -193,9 +193,14 @@ public final class LastResort {
     }
     int turnsOfProvisional =
         !merges.releaseProvisional(epoch) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
-    if (overdueMs
-        < (long) Math.max(turn(from.catalog()), turnsOfProvisional)
-            * TimeBudget.LAST_RESORT_TURN_MS) {
+    int waitMs =
+        Math.max(turn(from.catalog()), turnsOfProvisional) * TimeBudget.LAST_RESORT_TURN_MS;
+    // The leader's proposal needs no trip to the leader, so a merge's last steps can have that
+    // time.
+    if (host.log().isLeader(host.name()) && merges.isNearlyDone(epoch, mesh.view().members())) {
+      waitMs += budget.roundTripMs() / 2;
+    }
+    if (overdueMs < waitMs) {
       return;
     }
     // Amid stalls the others' turns take longer, and no_data must not overtake their answers.
