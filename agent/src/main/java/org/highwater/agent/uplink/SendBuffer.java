@@ -244,10 +244,10 @@ final class SendBuffer {
   }
 
   /**
-   * A wanted epoch with a frame to send: first those that can still be on time, then those that had
-   * arrived once, whose revision is due sooner than a backlog's, and last those that only another
-   * switch's revision needs. Of those that had arrived, the last 30 s go first, since the older
-   * ones were a backlog themselves. Null if none has.
+   * A wanted epoch with a frame to send; null if there is none. Those that can still be on time go
+   * first. Then come those of the last 30 s that had arrived once, whose revision is due sooner
+   * than a backlog's. The others go from the oldest, in the order in which the coordinators finish
+   * them.
    */
   @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
     Predicate<Held> wanted = held -> held.isWanted(firstTimelyEpoch);
@@ -257,8 +257,7 @@ final class SendBuffer {
       Predicate<Held> hadArrived = unanswered.and(held -> held.wasSentWhole);
       long firstRecent = firstTimelyEpoch - Epochs.LATE_REPORT_MS / Epochs.LENGTH_MS;
       next = first(epochs.tailMap(firstRecent, true), hadArrived);
-      next = next == null ? first(epochs, hadArrived) : next;
-      next = next == null ? first(epochs, unanswered) : next;
+
       next = next == null ? first(epochs, wanted) : next;
     }
     return next;

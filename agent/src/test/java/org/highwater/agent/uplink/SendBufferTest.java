@@ -121,14 +121,14 @@ class SendBufferTest {
     }
 
     /**
-     * Timely epochs go first, then those that a home has had whole, beginning with the last six,
-     * and otherwise the oldest frame does.
+     * Timely epochs go first, then those of the last six that a home has had whole, and otherwise
+     * the oldest frame does.
      */
     int turnOf(long epoch, long firstTimely) {
       if (epoch >= firstTimely) {
         return 0;
       }
-      return !sentWhole.contains(epoch) ? 3 : epoch >= firstTimely - 6 ? 1 : 2;
+      return sentWhole.contains(epoch) && epoch >= firstTimely - 6 ? 1 : 2;
     }
 
     void send() {
@@ -232,7 +232,7 @@ class SendBufferTest {
   }
 
   @Example
-  void anEpochThatOnlyARevisionNeedsIsSentLastAndOnlyIfItIsAskedFor() {
+  void anEpochThatOnlyARevisionNeedsIsSentInItsTurnAndOnlyIfItIsAskedFor() {
     SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
     for (int offset = 0; offset < 3; offset++) {
       buffer.add(FIRST_EPOCH + offset, PAYLOADS[0], true);
@@ -243,7 +243,7 @@ class SendBufferTest {
       held.sent.set(0);
       sent.add(held.epoch - FIRST_EPOCH);
     }
-    assertThat(sent).containsExactly(2L, 1L);
+    assertThat(sent).containsExactly(1L, 2L);
 
     buffer.hear(needing(Need.WANTED_AGAIN, Need.WANTED_AGAIN, Need.WANTED));
     assertThat(unsentFrom(0, buffer)).isEqualTo(PAYLOADS[0].length);

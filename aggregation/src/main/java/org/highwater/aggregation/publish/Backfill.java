@@ -1,6 +1,7 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +55,7 @@ public final class Backfill {
   private Map<Long, BitSet> asked = Map.of();
 
   private long firstPresent = Long.MIN_VALUE;
+  private long pullsBelow = Long.MAX_VALUE;
 
   public Backfill(ReportStore store, EpochWatermark watermark, OwedReports owed) {
     this.store = store;
@@ -70,6 +72,7 @@ public final class Backfill {
   public BitSet refresh(BitSet enrolled, long currentEpoch, long epochBytes) {
     firstPresent = currentEpoch - 1;
     boolean pullsAll = pull(enrolled, store.backfillBytes() / (epochBytes + ChunkPool.CHUNK_BYTES));
+    pullsBelow = pullsAll ? Long.MAX_VALUE : Collections.max(pulled) + 1;
     Map<Long, BitSet> before = asked;
     BitSet askedAnew = new BitSet();
     asked = new HashMap<>();
@@ -89,6 +92,11 @@ public final class Backfill {
             });
     store.cachePast(this::takes, pulled::contains, leastWorthFirst(enrolled));
     return askedAnew;
+  }
+
+  /** It pulls every needed epoch before this one. */
+  public long pullsBelow() {
+    return pullsBelow;
   }
 
   /** Returns whether there was room for every needed epoch, and for more. */

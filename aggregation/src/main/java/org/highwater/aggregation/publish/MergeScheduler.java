@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.kept.EarlierLayout;
@@ -77,6 +78,9 @@ public final class MergeScheduler {
    * this long, which leaves time for a close and its own merge within the 10 s.
    */
   private static final int EXTENSION_DELAY_MS = Epochs.REVISION_MS / 2;
+
+  /** A switch that can spare a twentieth of its uplink sends a full report again in this time. */
+  private static final int RESEND_MS = 120_000;
 
   /**
    * The most epochs of full size that are merged at once, and the most merges of one epoch: the
@@ -210,6 +214,7 @@ public final class MergeScheduler {
   private final MovedReports movedReports;
   private final ExpectedSwitches expected;
   private final OwedReports owedReports;
+  private final LongSupplier firstSafeEpoch;
   private final Function<String, BitSet> homes;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
@@ -229,6 +234,7 @@ public final class MergeScheduler {
   private long lastLargeEpoch;
 
   /**
+   * @param firstSafeEpoch earlier ones may soon be finished, whoever claims them
    * @param homes by aggregator, the switches whose home it is
    * @param random secret
    */
@@ -241,6 +247,7 @@ public final class MergeScheduler {
       EpochWatermark watermark,
       ExpectedSwitches expected,
       OwedReports owedReports,
+      LongSupplier firstSafeEpoch,
       Function<String, BitSet> homes,
       SplittableRandom random,
       MeterRegistry metrics) {
@@ -251,6 +258,7 @@ public final class MergeScheduler {
     this.watermark = watermark;
     this.expected = expected;
     this.owedReports = owedReports;
+    this.firstSafeEpoch = firstSafeEpoch;
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     movedReports = new MovedReports(host, mesh, locations, merges);
     this.homes = homes;
@@ -504,8 +512,9 @@ public final class MergeScheduler {
             .toList();
     boolean hasWaited =
         owed.trigger() == Trigger.EXTENSION
-            ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
-                >= extensionDelayMs(epoch, state, catalog, available, owed.reports().switches())
+            ? !awaitsContributors(epoch, state, catalog, available, now)
+                && Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
+                    >= extensionDelayMs(catalog, owed.reports().switches())
             : now - state.revisableSinceMs >= revisionDelayMs(epoch, catalog)
                 || state.available == state.availableAtMissedEdit
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
@@ -536,22 +545,33 @@ public final class MergeScheduler {
   /**
    * A report may only be out of reach, or wait for a link, and a late revision beats a wide one.
    * But no copies are made for a few slow switches, so their revision must not depend on an
-   * aggregator that is away. So few switches seldom widen a bound by much. Contributors that are
-   * sending their reports again are waited for only where the revision has no deadline.
+   * aggregator that is away. So few switches seldom widen a bound by much.
    */
-  private int extensionDelayMs(
-      long epoch, EpochState state, Catalog catalog, BitSet available, BitSet added) {
+  private int extensionDelayMs(Catalog catalog, BitSet added) {
     boolean awaitsAggregator =
         mesh.view().members().size() < catalog.aggregators().size()
             && added.cardinality() > SlowSwitches.mostLeftOut(catalog);
-    long waitedMs = host.clock().monotonicMs() - state.revisableSinceMs;
+    return awaitsAggregator || mesh.areLinksPaced() ? Epochs.LATE_REPORT_MS : EXTENSION_DELAY_MS;
+  }
+
+  /**
+   * Whether contributors whose reports were dropped can still send them again, which spares the
+   * answers an extension. They are not waited for if the revision has a deadline, nor if the epoch
+   * may be given up meanwhile.
+   */
+  private boolean awaitsContributors(
+      long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
+    long cameMs = sinceCloseMs(epoch) - (now - state.revisableSinceMs);
+    if (cameMs <= Epochs.LATE_REPORT_MS || epoch < firstSafeEpoch.getAsLong()) {
+      return false;
+    }
     BitSet lost = watermark.contributors(catalog, epoch);
     lost.andNot(available);
-    boolean awaitsContributors =
-        sinceCloseMs(epoch) - waitedMs > Epochs.LATE_REPORT_MS && owedReports.isComing(epoch, lost);
-    return awaitsAggregator || awaitsContributors || mesh.areLinksPaced()
-        ? Epochs.LATE_REPORT_MS
-        : EXTENSION_DELAY_MS;
+    if (owedReports.hasYetToBeAsked(epoch, lost)) {
+      // The extension's own wait then gives them the time to be asked, and to say that they come.
+      state.availableSinceMs = now;
+    }
+    return owedReports.isComing(epoch, lost) && now - state.availableSinceMs < RESEND_MS;
   }
 
   /**

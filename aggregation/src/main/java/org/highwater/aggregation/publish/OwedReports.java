@@ -39,6 +39,10 @@ public final class OwedReports {
     final BitSet switches;
     final long firstUndelivered;
     final long firstUnanswered;
+
+    /** Its home asks them for no later epoch yet. */
+    long pullsBelow = Long.MAX_VALUE;
+
     long ageMs;
 
     /** The part of its age that counts against its claim. */
@@ -87,6 +91,7 @@ public final class OwedReports {
       BitSet switches = SwitchSets.read(group.getSwitches());
       named.or(switches);
       stated.add(new Debt(home, switches, group.getFirstUndelivered(), group.getFirstUnanswered()));
+      stated.getLast().pullsBelow = statement.getPullsBelow();
     }
     for (Debt debt : debts) {
       debt.isSuperseded |= debt.home.equals(home);
@@ -140,6 +145,16 @@ public final class OwedReports {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether one of these switches is heard, at a home that has had no room to ask for the epoch.
+   */
+  boolean hasYetToBeAsked(long epoch, BitSet switches) {
+    return debts.stream()
+        .anyMatch(
+            debt ->
+                debt.isHeard() && debt.pullsBelow <= epoch && debt.switches.intersects(switches));
   }
 
   /** A new set of the switches that may still bring a report, heard or not. */

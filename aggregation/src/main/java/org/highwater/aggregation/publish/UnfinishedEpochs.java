@@ -91,7 +91,7 @@ public final class UnfinishedEpochs {
     if (oldest != null && !claims.containsKey(oldest)) {
       progressMs = revising.readingMs();
     }
-    givenUp.increment(claims.headMap(Math.min(finishedBelow, firstAwaited())).size());
+    givenUp.increment(claims.headMap(Math.min(finishedBelow, firstAwaitedIn(0))).size());
     claims.headMap(finishedBelow).clear();
     return interrupted ? 0 : passedMs;
   }
@@ -109,18 +109,23 @@ public final class UnfinishedEpochs {
     } else if (!claims.isEmpty()) {
       first = Math.min(first, claims.firstKey());
     }
-    return Math.max(first, firstAwaited());
+    return Math.max(first, firstAwaitedIn(0));
+  }
+
+  /** Earlier epochs may be given up before a late report of theirs could be made to extend them. */
+  public long firstSafe() {
+    return firstAwaitedIn(2 * Epochs.LATE_REPORT_MS);
   }
 
   /**
-   * No claim holds an earlier epoch. Only finished epochs expire, so not even a revision that waits
-   * for room on the disks can wait for ever.
+   * So many ms from now, no claim will hold an earlier epoch. Only finished epochs expire, so not
+   * even a revision that waits for room on the disks can wait for ever.
    */
-  private long firstAwaited() {
-    boolean isCatchingUp = revising.readingMs() - progressMs < BACKLOG_STEP_MS;
+  private long firstAwaitedIn(int ms) {
+    boolean isCatchingUp = revising.readingMs() + ms - progressMs < BACKLOG_STEP_MS;
+    int longestMs = isCatchingUp ? Epochs.LONGEST_BACKLOG_MS : Epochs.LONGEST_CLAIM_MS;
     return Math.max(
-        taking.firstYoungerThan(Epochs.LONGEST_BACKLOG_MS),
-        revising.firstYoungerThan(
-            isCatchingUp ? Epochs.LONGEST_BACKLOG_MS : Epochs.LONGEST_CLAIM_MS));
+        taking.firstYoungerThan(Epochs.LONGEST_BACKLOG_MS - ms),
+        revising.firstYoungerThan(longestMs - ms));
   }
 }

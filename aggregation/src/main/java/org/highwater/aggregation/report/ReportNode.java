@@ -232,6 +232,7 @@ public final class ReportNode {
             watermark,
             expected,
             owed,
+            unfinished::firstSafe,
             fleet::switchesAt,
             on.random().split(),
             metrics);
@@ -491,7 +492,10 @@ public final class ReportNode {
     }
     // One that only stores holds reports which no merge can read, so it cannot vouch for them.
     if (due && heartbeats % DEBTS_EVERY == 0 && mesh.isServing()) {
-      heartbeat.setDebts(ingest.debts().toBuilder().setOldestArrival(store.takeOldestArrival()));
+      heartbeat.setDebts(
+          ingest.debts().toBuilder()
+              .setOldestArrival(store.takeOldestArrival())
+              .setPullsBelow(backfill.pullsBelow()));
       hearDebts(name, heartbeat.getDebts());
     }
     mesh.sendHeartbeats(heartbeat);
