@@ -38,6 +38,9 @@ Only the chosen design was built.
 - **"A backlog that finishes no epoch in 120 s has stopped."** A simulated switch whose reports take 96% of what its pacer allows sends one late frame an epoch, since a backlog rests for two windows before each close. Its second epoch took 335 s, and four were given up at ten minutes while their frames were arriving. Progress is now a frame of the oldest claimed epoch.
 - **"A switch must not claim what it has yet to measure"** ([the earlier entry](finished-epochs.md)). The reason holds: one that is too slow would never skip. But without a claim, a switch that is a minute behind is in no answer at all. It now claims for two minutes beyond its export delay, and then lets go.
 - **"While any coordinator is out of reach, a silent switch may be with it."** The first version kept that rule. A tester showed that it stops all series for ten minutes whenever a switch dies during a coordinator's repair ([PF-4101](bugs/PF-4101-dead-switch-beside-a-dead-coordinator.md)).
+- **"Epochs that had arrived once should be sent again first."** That was the switch's old order. In 3 of 150 seeds a busy switch then sent minutes of newer epochs while its oldest was given up at ten minutes. Beyond the last 30 s it now sends strictly from the oldest, and two of its five priorities are gone.
+- **"Every home pulls the same epochs."** They go by the same order, but a home with busy switches has room for fewer. A late report at a light home then extended its epoch, and degraded it, before the contributors elsewhere had been asked: 117 of 150 seeds had a degraded last revision, by this or by a missed hash secret. Each home now says how far it pulls, and an extension that has no deadline waits for those contributors.
+- **A played switch that lags claimed nothing,** unlike a real one, and lost its first epoch once when it changed its home. It now states its unsealed epoch too.
 - **Statements once a second** finished epochs a second later than a test allowed. They now come every 400 ms.
 
 Reading the merge showed one more loss. A revision whose participant had meanwhile evicted a report, or had no room for its rows, went on without it, improved nothing, and marked those reports as futile for good. It now fails, and is tried again. That may be what [K-201](bugs/K-201-missing-at-an-outages-end.md) saw.
@@ -51,6 +54,8 @@ Reading the merge showed one more loss. A revision whose participant had meanwhi
 | `UnhealthyFleetTest`, a busy switch's cut | 80% of the uplink, finished within 828 s, which its uplink cannot do | 72% within that time, and 80% within 2,610 s |
 | the same, a long cut | 60 and 300 s | 60 and 90 s |
 | `BacklogsEnd` | a live switch is owed while most voters' clocks are wrong | it is not, since it then seals no report |
+
+One more test failed for a reason that was there before. Seed 28 of `FAR_SITES` loses the leader 1.5 s after a close, which is [K-16](bugs/K-16-time-budgets-exceeded.md). With the new messages the election ended 225 ms sooner, and the last resort overtook the whole answers by 23 ms. Two more turns for a merge in its last steps changed nothing, since it had them already. The leader now also waits for the trip that its own proposal does not need. That wins this race, and does not fix K-16: seed 268 failed before and after the backlog's changes.
 
 ## What it costs
 

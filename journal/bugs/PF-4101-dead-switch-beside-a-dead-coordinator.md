@@ -12,7 +12,7 @@ Any switch that vanished while any coordinator was out of reach was taken to be 
 
 ## Fix
 
-Only a switch that falls silent within 10 s of a coordinator's going is, and only until that coordinator is back. A switch and a coordinator that die together still look like a site's cut, and hold their epochs for ten minutes. So do a dead switch and a dead coordinator when all the others restart.
+Only a switch that falls silent within 10 s of a coordinator's going is, and only until that coordinator is back. A switch and a coordinator that die together still look like a site's cut, and hold their epochs for ten minutes. [R-4402](R-4402-restart-beside-a-dead-switch-and-coordinator.md) is the same after a restart.
 
 ## Test
 

@@ -210,6 +210,29 @@ public final class EpochWatermark {
     return DeviceSet.EMPTY;
   }
 
+  /**
+   * A new set of the enrolled switches that are in neither one query's answer of the last finished
+   * epoch nor any of the next. It is empty if no answer tells. Reads the disk.
+   */
+  public BitSet absentAtTheWindowsStart(Catalog catalog) {
+    long finished = log.finalizedBelowEpoch() - 1;
+    BitSet absent = null;
+    for (PlannedQuery query : catalog.plan().activeIn(finished)) {
+      Answer answer;
+      for (int revision = 0;
+          (answer = log.answer(query.number(), finished, revision)) != null;
+          revision++) {
+        absent = absent == null ? catalog.enrolled().toBitSet() : absent;
+        absent.andNot(answer.contributorsOfLastEpoch().toBitSet());
+      }
+      if (absent != null) {
+        absent.andNot(contributors(catalog, finished + 1));
+        return absent;
+      }
+    }
+    return new BitSet();
+  }
+
   /** False for a closed epoch that its switches may forget, as when no query wanted it. */
   public boolean awaitsAnswerOrSwitch(long epoch) {
     Review last = reviewed.get(epoch);

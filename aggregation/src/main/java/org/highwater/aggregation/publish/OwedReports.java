@@ -51,6 +51,8 @@ public final class OwedReports {
     /** The coordinators that went out of reach at about the time when its switches fell silent. */
     final Set<String> lostWith = new HashSet<>();
 
+    boolean mayBeCutOff = true;
+
     /** Whether its home has spoken since. */
     boolean isSuperseded;
 
@@ -73,14 +75,22 @@ public final class OwedReports {
   private final Map<String, Long> lostForMs = new HashMap<>();
 
   /**
-   * A node that has just started does not know who left while it was away.
+   * A node that has just started does not know who left while it was away, so every switch may owe
+   * every unfinished epoch.
    *
+   * @param absent those that had left before the first of these, and so with no coordinator that is
+   *     out of reach now
    * @param mayOwe false if no query has wanted a report yet
    */
-  public void presume(BitSet enrolled, long currentEpoch, boolean mayOwe) {
-    Debt all = new Debt("", enrolled, mayOwe ? currentEpoch : Long.MIN_VALUE, Long.MIN_VALUE);
-    all.isSuperseded = true;
-    debts.add(all);
+  public void presume(BitSet enrolled, BitSet absent, long currentEpoch, boolean mayOwe) {
+    BitSet present = (BitSet) enrolled.clone();
+    present.andNot(absent);
+    for (BitSet switches : List.of(present, absent)) {
+      Debt debt = new Debt("", switches, mayOwe ? currentEpoch : Long.MIN_VALUE, Long.MIN_VALUE);
+      debt.isSuperseded = true;
+      debts.add(debt);
+    }
+    debts.getLast().mayBeCutOff = false;
   }
 
   /** Takes a home's statement of all the switches that it hears. */
@@ -117,7 +127,7 @@ public final class OwedReports {
     for (Debt debt : debts) {
       debt.switches.and(enrolled);
       debt.ageMs += workedMs;
-      if (debt.silenceMs < TOGETHER_MS) {
+      if (debt.mayBeCutOff && debt.silenceMs < TOGETHER_MS) {
         debt.lostWith.addAll(justLost);
       }
       debt.silenceMs += Collections.disjoint(debt.lostWith, outOfReach) ? workedMs : 0;

@@ -447,7 +447,10 @@ public final class ReportNode {
       if (first) {
         timeMemory.recall().ifPresent(time::hearCarried);
         owed.presume(
-            catalog.enrolled().toBitSet(), currentEpoch(), !catalog.plan().queries().isEmpty());
+            catalog.enrolled().toBitSet(),
+            watermark.absentAtTheWindowsStart(catalog),
+            currentEpoch(),
+            !catalog.plan().queries().isEmpty());
         followLog();
         lastContributors = log.installedSwitches() > 0 ? DeviceSet.EMPTY : recentContributors();
         // Its clock may be slow, so later epochs wait for the cluster's time.

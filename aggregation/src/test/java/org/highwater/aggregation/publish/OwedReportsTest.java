@@ -126,7 +126,7 @@ class OwedReportsTest {
 
   @Test
   void aNodeThatHasJustStartedTakesEveryUnheardSwitchToOweEveryUnfinishedEpoch() {
-    owed.presume(switches("0-1"), PRESENT, true);
+    owed.presume(switches("0-1"), new BitSet(), PRESENT, true);
 
     work(60_000);
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(UNFINISHED);
@@ -137,7 +137,7 @@ class OwedReportsTest {
 
   @Test
   void beforeTheFirstQueryAnUnheardSwitchOwesNothing() {
-    owed.presume(switches("0-1"), PRESENT, false);
+    owed.presume(switches("0-1"), new BitSet(), PRESENT, false);
 
     work(1_000);
 

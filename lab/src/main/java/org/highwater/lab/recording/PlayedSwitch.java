@@ -169,6 +169,7 @@ final class PlayedSwitch implements Uplink.Owner {
   @Override
   public SwitchStatus.Builder status() {
     return SwitchStatus.newBuilder()
+        .setUnsealedEpoch(lagMs == 0 ? 0 : Epochs.at(Clock.SYSTEM.unixMs() - lagMs) - 1)
         .setIncarnation(incarnation)
         .setPlanVersion(plan.version())
         .setPlanBaseVersion(plan.baseVersion())

@@ -1265,6 +1265,35 @@ class OutagesTest {
   }
 
   @Test
+  void aRestartBesideALongDeadSwitchAndADeadCoordinatorKeepsNoEpochOpenForLonger() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    cluster.network.crash(cluster.switches.get(0), false);
+    timeline.runUntil(Epochs.startMs(EPOCH + 30));
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
+
+    cluster.coordinatorHosts().subList(0, 2).forEach(Host::start);
+
+    timeline.runUntil(Epochs.startMs(EPOCH + 30) + 110_000);
+    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasFinished(EPOCH + 30));
+  }
+
+  @Test
+  void aSwitchThatIsCutOffWithACoordinatorLosesNoEpochThoughTheOthersRestart() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    for (Host host : cluster.coordinatorHosts().subList(1, 3)) {
+      timeline.at(Epochs.startMs(EPOCH + 16), () -> cluster.network.crash(host, false));
+      timeline.at(Epochs.startMs(EPOCH + 17), host::start);
+    }
+
+    cutOffASwitchWithACoordinator(0, 240_000);
+
+    timeline.runUntil(timeline.nowMs() + 30_000);
+    assertThat(missingFrom(EPOCH, EPOCH + 48)).isEmpty();
+  }
+
+  @Test
   void aCancelledWindowGivesItsMemoryBackThoughItsEpochsAreOpen() {
     start(Scenario.STANDARD);
     submit("src_ip", ", 'window_seconds': 60");
