@@ -13,7 +13,7 @@ Six counters were read, of the 44 that IANA has for a flow's traffic, and their 
 ## Fix
 
 `OtherCounters` knows the rest, at any length. If one shows traffic where the deltas are 0, or more packets than they have, the totals go into the bound. Without totals the open epochs are lost. A responder's counters are replies.
-An idle flow's last record often has deltas of 0 and its old totals, which would have degraded healthy routers. `SeenTotals` remembers the totals that have come, by key and by start or end.
+An idle flow's last record often has deltas of 0 and its old totals, which would have degraded healthy routers. `SeenTotals` remembers the totals that have come, by key and [by start or end](I-4604-old-totals-passed-for-new.md).
 
 ## Test
 

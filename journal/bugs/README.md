@@ -144,6 +144,16 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-3311](I-3311-start-and-duration.md). A start with a duration was not read
 - [I-3312](I-3312-source-check-stopped-at-256.md). `source check` stopped at 256 routers in silence
 - [I-3313](I-3313-an-impossible-record-counted.md). A record that was known to be impossible still counted
+- [I-4601](I-4601-a-rate-of-one-was-anyones.md). A rate of 1 was believed of records that it might not cover
+- [I-4602](I-4602-numbers-that-leapt-ahead.md). A template outlived a restart whose numbers leapt far ahead
+- [I-4603](I-4603-a-domains-rate-for-a-named-sampler.md). A domain's rate stood in for a sampler whose table was announced
+- [I-4604](I-4604-old-totals-passed-for-new.md). Idle flows' last records degraded or removed a healthy router
+- [I-4605](I-4605-an-empty-duration-of-replies.md). Replies with empty times and an empty duration removed their router
+- [I-4606](I-4606-upgrade-steps-for-rates.md). Routers went `missing` with no upgrade step
+- [I-4607](I-4607-a-port-without-a-sampler.md). A port whose options give no rate has its domain's
+- [I-4608](I-4608-a-later-boot-kept-its-templates.md). A template outlives a restart that only the boot time shows
+- [I-4609](I-4609-a-removed-rate-never-lapses.md). A port's rate that was removed keeps its router `missing`
+- [I-4610](I-4610-options-every-ten-minutes.md). No fact lets a router count whose options come every ten minutes
 - [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
 - [G-222](G-222-unreadable-records-from-the-core.md). Records without addresses from a core port made a router missing
 - [K-3012](K-3012-a-quick-seal-missed-late-news.md). A capture's quick seal missed late drops and late frames

@@ -206,6 +206,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Changes to tests, for steadiness and time](test-changes-steadiness.md)
 - [Recovery's newer tests, without their fixes](recovery-tests-without-their-fixes.md)
 - [What the check of the send buffer counts](test-changes-send-buffer.md)
+- [Rates, counters and restarts, tested by a second model](rates-and-restarts-retested.md)
 - [Input's replaced tests, read by a second model](test-changes-stated-facts.md)
 
 ## Release 0.2.0, from outside

@@ -99,6 +99,9 @@ class LongTimeoutsTest extends ScriptedRouter {
     route(200, ms -> ms < 122_000 ? 100 : 1_000);
 
     assertThat(counters.snapshot()).containsEntry("sampling_rate_refuted", 1L);
+    long last = LongStream.range(0, 36).filter(collector::isComplete).max().orElseThrow();
+    assertThat(collector.problem(last + 1))
+        .contains("wrongly in epochs %d to %d (".formatted(Epochs.at(67_050), last));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.BeforeEach;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which rate a router's flows are scaled by. Each flow has one sampled packet every 100 ms. */
 class RouterSamplersTest extends ScriptedRouter {
@@ -297,5 +299,136 @@ class RouterSamplersTest extends ScriptedRouter {
     assertThat(given).noneMatch(row -> row.dst().equals(OTHER));
     assertMissing(6, "sets_without_template");
     assertThat(counted(9, VICTIM)).isEqualTo(50);
+  }
+
+  /** The scope is a process, a sampler, or an application, which is not read. */
+  @ParameterizedTest
+  @ValueSource(ints = {143, SAMPLER, 95})
+  void aRateOfOneThatMayBeAnotherMonitorsNeedsAFactLikeAnyOther(int scope) {
+    LongConsumer script =
+        ms -> {
+          export(1, OPTIONS, about(scope, 4).with(RATE, 1));
+          export(1, FLOWS, flow(VICTIM, 1));
+        };
+    run(40, script);
+    assertMissing(EPOCH, "records_without_sampler");
+
+    samplingRate = 1;
+    run(40, script);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+
+    samplingRate = 0;
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    run(40, script);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
+
+  /** The table's template is announced, and at first it lists only another sampler. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aDomainsRateDoesNotStandInForASamplerWhoseTableIsAnnounced(int listed) {
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS + 1, sampler(listed, 10));
+          export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+          export(1, FLOWS, flow(VICTIM, 1).with(SAMPLER, 2));
+        });
+
+    if (listed == 2) {
+      assertThat(counted(EPOCH, VICTIM)).isEqualTo(500);
+    } else {
+      assertMissing(EPOCH, "records_without_sampler");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-4607: a port whose options give no rate has its domain's",
+      withExceptions = AssertionError.class)
+  void aPortWithoutASamplerDoesNotTakeItsDomainsRate() {
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+          export(1, OPTIONS + 1, about(INTERFACE, 6).with(RATE, 0));
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 6));
+        });
+
+    assertThat(!collector.isComplete(EPOCH) || counted(EPOCH, VICTIM) == 50).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-4609: a port's rate that was removed keeps its router missing",
+      withExceptions = AssertionError.class)
+  void aPortWhoseOwnRateIsRemovedComesToHaveItsDomains() {
+    run(
+        330,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+            if (ms < 30_000) {
+              export(1, OPTIONS + 1, about(INTERFACE, 5).with(RATE, 100));
+            }
+          }
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 5));
+        });
+
+    assertThat(counted(45, VICTIM)).isEqualTo(50_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-4610: no fact lets a router count whose options come every ten minutes",
+      withExceptions = AssertionError.class)
+  void aRouterWhoseOptionsComeEveryTenMinutesCountsWithItsFacts() {
+    samplingRate = 1_000;
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    run(
+        230,
+        ms -> {
+          if (ms == 50) {
+            export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+
+    assertThat(counted(24, VICTIM)).isEqualTo(50_000);
+  }
+
+  /** At 10 s it restarts with the addresses in the other order, and the new template is lost. */
+  private void restartWithHigherNumbers(int leap, long newBootMs) {
+    samplingRate = 1;
+    run(
+        30,
+        ms -> {
+          if (ms < 10_000) {
+            export(1, FLOWS, flow(VICTIM, 1).with(160, 1));
+            return;
+          }
+          Fields swapped = new Fields().with(12, VICTIM).with(8, "198.51.100.1").with(4, 17);
+          swapped.with(2, 1).with(1, 100).from(ms, ms).with(160, newBootMs);
+          ByteBuffer message = ByteBuffer.wrap(withoutTemplate(datagram(1, FLOWS, swapped)));
+          send(ms, message.putInt(8, message.getInt(8) + leap).array());
+        });
+  }
+
+  @Test
+  void aTemplateEndsWhenNumbersLeapFarAhead() {
+    restartWithHigherNumbers(1_000_000_000, 1);
+
+    assertThat(given).allMatch(row -> row.dst().equals(VICTIM));
+    assertThat(collector.isComplete(EPOCH)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-4608: a template outlives a restart that only the boot time shows",
+      withExceptions = AssertionError.class)
+  void aTemplateEndsWhenItsExporterStatesALaterBoot() {
+    restartWithHigherNumbers(1_000, 9_000);
+
+    assertThat(given).allMatch(row -> row.dst().equals(VICTIM));
   }
 }

@@ -129,4 +129,53 @@ class UncountedTrafficTest extends ScriptedRouter {
     assertMissing(EPOCH, "records_overflowed");
     assertThat(given).noneMatch(row -> row.dst().equals(VICTIM));
   }
+
+  @Test
+  void anIdleFlowsLastRecordCostsNothingThoughItHasTimesOfItsOwn() {
+    run(
+        30,
+        ms -> {
+          export(1, FLOWS, withTotals(flow(VICTIM, 200).with(7, ms), 200));
+          if (ms > 1_000) {
+            export(1, FLOWS, withTotals(flow(VICTIM, 0).with(7, ms - 1_000), 200));
+          }
+        });
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(10_000);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
+  }
+
+  @Test
+  void equalFlowsThatAreOnlyInTheirTotalsAreEachInTheBound() {
+    run(30, ms -> export(1, FLOWS, withTotals(flow(VICTIM, 0), 200)));
+
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.dropped(10_000, 1_000_000));
+  }
+
+  /** The replies ended before the switch started, and the requests go on. */
+  @Test
+  void aBiflowsOldRepliesCostNothingAfterItsFirstRecord() {
+    run(
+        30,
+        ms -> {
+          Fields biflow = withTotals(flow(VICTIM, 1), 10 + ms / 100).reverse(2, 0).reverse(1, 0);
+          export(
+              1, FLOWS, biflow.reverse(86, 900).reverse(85, Octets.big().ints(8, 90_000).bytes()));
+        });
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
+  }
+
+  @Test
+  void repliesWhoseTimesAndDurationAreLeftEmptyHaveTheirRequests() {
+    run(
+        30,
+        ms -> {
+          Fields biflow = packets(VICTIM, 2).from(ms - 40, ms).reverse(2, 3).reverse(1, 300);
+          export(1, FLOWS, biflow.reverse(152, 0).reverse(153, 0).reverse(161, 0));
+        });
+
+    assertThat(counted(EPOCH, "198.51.100.1")).isEqualTo(150);
+  }
 }

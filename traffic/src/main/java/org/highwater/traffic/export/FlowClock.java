@@ -168,7 +168,9 @@ final class FlowClock {
     long forwardDurationMs = durationMs;
     if (!hasStart && !hasEnd) {
       // Another duration, by itself, does not say when the replies came.
-      endMs = ownDurationMs == NO_TIME || ownDurationMs == durationMs ? endMs : NO_TIME;
+      boolean isLeftEmpty = ownDurationMs == 0 && (own.start().isIn(data) || own.end().isIn(data));
+      boolean isOwn = ownDurationMs != NO_TIME && ownDurationMs != durationMs && !isLeftEmpty;
+      endMs = isOwn ? NO_TIME : endMs;
     } else if ((hasStart && hasEnd) || ownDurationMs != NO_TIME) {
       begin(data, own);
     } else if (hasStart) {

@@ -9,6 +9,7 @@ import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.OtherCounters;
 import org.highwater.traffic.ipfix.OtherCounters.Kind;
+import org.highwater.traffic.ipfix.SeenTotals;
 import org.highwater.traffic.ipfix.StampResolution;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.packet.FrameParser;
@@ -215,16 +216,8 @@ final class FlowReader {
   private Place checkOtherCounters(DataRecord data, boolean reverse, Place place, ExportSink sink) {
     OtherCounters others = template.otherCounters();
     boolean isEmpty = (one.packets[0] | one.bytes[0]) == 0;
-    boolean hasNewTotals = false;
-    if (others.most(Kind.TOTAL, reverse, data) > 0) {
-      // An idle flow's last record repeats the start or the end of the one before.
-      long hash = others.hashTotals(ExportedFlow.keyHash(one), reverse, data);
-      long end = clock.startStamp() + clock.durationMs();
-      boolean hadStart = stream.totals.see(Hashing.chain(hash, clock.startStamp()));
-      boolean hadEnd =
-          clock.durationMs() == 0 ? hadStart : stream.totals.see(Hashing.chain(hash, end));
-      hasNewTotals = !hadStart && !hadEnd;
-    }
+    boolean hasNewTotals =
+        others.most(Kind.TOTAL, reverse, data) > 0 && !seeTotals(data, reverse, isEmpty);
     if (others.most(Kind.PACKET_DELTA, reverse, data) <= one.packets[0]
         && !(isEmpty && (hasNewTotals || others.most(Kind.DELTA, reverse, data) > 0))) {
       return place;
@@ -246,6 +239,27 @@ final class FlowReader {
     one.bytes[0] = data.value(bytes);
     describeCounts(data, packets, bytes, flow.absentFields);
     return Place.ONLY_IN_TOTALS;
+  }
+
+  /** Remembers one direction's totals, and says whether they hide no new traffic. */
+  private boolean seeTotals(DataRecord data, boolean reverse, boolean hasNoDeltas) {
+    SeenTotals seen = stream.totals;
+    long hash = template.otherCounters().hashTotals(ExportedFlow.keyHash(one), reverse, data);
+    if (!hasNoDeltas || seen.has(hash)) {
+      seen.see(hash);
+      return true;
+    }
+    // Totals that were never counted may be those of a new flow that is just like the last. It is
+    // the same flow if its other direction goes on, or if it repeats a start or an end.
+    long otherDelta = data.value(reverse ? Element.PACKETS : Element.REVERSE_PACKETS);
+    long otherTotal = data.value(reverse ? Element.TOTAL_PACKETS : Element.REVERSE_TOTAL_PACKETS);
+    if (otherDelta > 0 && otherTotal > otherDelta) {
+      seen.see(hash);
+    }
+    long end = clock.startStamp() + clock.durationMs();
+    boolean hadStart = seen.see(Hashing.chain(hash, clock.startStamp()));
+    boolean hadEnd = clock.durationMs() != 0 && seen.see(Hashing.chain(hash, end));
+    return hadStart || hadEnd;
   }
 
   /** The other direction of a biflow (RFC 5103) entered by the interface that the first left by. */

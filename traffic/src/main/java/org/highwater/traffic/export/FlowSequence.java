@@ -19,6 +19,9 @@ final class FlowSequence {
   /** No message holds so many. */
   private static final int MOST_RECORDS = 65_536;
 
+  /** Chosen, not measured: a longer step is likelier a new run's first number than a loss. */
+  private static final int LONGEST_GAP = 1 << 24;
+
   private int ways = ALL_WAYS;
   private int expectedWays = STANDARD_WAYS;
   private boolean forgotten;
@@ -70,14 +73,16 @@ final class FlowSequence {
   /**
    * Takes each header, and says whether its exporter has restarted. A datagram that was overtaken
    * falls back too, but not far, and it is stamped no later than the one before. An uptime that
-   * wraps leaves the numbers in sequence.
+   * wraps leaves the numbers in sequence. A new run may also begin at a random number.
    */
   boolean beginsAgain(int sequence, long exportSeconds, long uptimeMs) {
     int step = sequence - headerSequence;
     boolean wrapped = step >= 0 && step < MOST_RECORDS;
     boolean fellFar = !wrapped && Integer.compareUnsigned(sequence, headerSequence >>> 1) < 0;
     boolean fell = step < 0 || (step != 1 && uptimeMs < headerUptimeMs);
-    boolean restarted = headerSeconds >= 0 && (fellFar || (fell && exportSeconds > headerSeconds));
+    boolean leapt = Math.abs((long) step) > LONGEST_GAP;
+    boolean restarted =
+        headerSeconds >= 0 && (fellFar || leapt || (fell && exportSeconds > headerSeconds));
     headerSequence = sequence;
     headerSeconds = exportSeconds;
     headerUptimeMs = uptimeMs;

@@ -85,6 +85,7 @@ final class SamplingRates {
   private long domain;
   private boolean carriesTraffic;
   private boolean announcesRates;
+  private boolean announcesSamplers;
   private boolean namesSamplers;
   private long lapsesCheckedMs;
 
@@ -102,7 +103,12 @@ final class SamplingRates {
     boolean names = templates.any(each -> !each.isOptions() && RateScope.namesSampler(each));
     boolean carries = templates.any(each -> each.describesTraffic() || each.describesPackets());
     boolean announces = templates.any(each -> each.isOptions() && StatedRate.hasPlaceIn(each));
+    boolean lists =
+        templates.any(
+            each ->
+                each.isOptions() && StatedRate.hasPlaceIn(each) && RateScope.namesSampler(each));
     if ((names && !namesSamplers)
+        || (lists && !announcesSamplers)
         || (carries && !carriesTraffic)
         || (announces && !announcesRates)) {
       router.rateChanges++;
@@ -110,6 +116,7 @@ final class SamplingRates {
     namesSamplers |= names;
     carriesTraffic |= carries;
     announcesRates |= announces;
+    announcesSamplers |= lists;
     router.samplersAreNamed |= names;
     router.announcesRates |= announces;
     router.chainsSelectors |= templates.any(Template::chainsSelectors);
@@ -335,7 +342,7 @@ final class SamplingRates {
       use(found, sink.latestArrivalMs());
       // softflowd has one monitor. A configured rate says that all monitors have it.
       if (!found.isSure()
-          && found.rate() > 1
+          && found.rate() > 0
           && found.rate() != sink.promisedRate()
           && !data.template().isSoftflowds()
           && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
@@ -408,6 +415,8 @@ final class SamplingRates {
   private Finding weighStatements(Map<Element, Long> names) {
     List<Statement> sure = new ArrayList<>();
     List<Statement> possible = new ArrayList<>();
+    // A table of samplers that is announced will override any wider statement.
+    boolean isInTable = announcesSamplers && names.getOrDefault(RateScope.SAMPLER, 0L) != 0;
     for (SamplingRates owner : allStreams().toList()) {
       boolean isLent = !equals(owner);
       boolean mayLend = !owner.carriesTraffic && !announcesRates;
@@ -415,6 +424,9 @@ final class SamplingRates {
       boolean isSetApart = isLent ? router.samplersAreNamed : namesSamplers;
       for (Statement each : owner.statements.values()) {
         Cover cover = each.scope.covers(names, domain, owner.domain, isLent, mayLend);
+        if (cover == Cover.SURELY && isInTable && !each.scope.namesSampler()) {
+          cover = Cover.PERHAPS;
+        }
         boolean lacksSampler = each.scope.namesSampler() && !names.containsKey(RateScope.SAMPLER);
         if (cover == Cover.SURELY) {
           sure.add(each);

@@ -15,6 +15,10 @@ public final class SeenTotals {
   private LongSet newer = new LongOpenHashSet();
   private LongSet older = new LongOpenHashSet();
 
+  public boolean has(long hash) {
+    return newer.contains(hash) || older.contains(hash);
+  }
+
   /** Returns whether it had been seen. */
   public boolean see(long hash) {
     if (newer.size() == GENERATION) {

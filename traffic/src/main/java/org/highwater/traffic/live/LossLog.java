@@ -105,7 +105,7 @@ public final class LossLog {
           "records do not say whether they were metered on ingress or egress, so traffic may count twice. Export flowDirection, or if the router meters only ingress, "
               + add(StatedFact.SAMPLES_PACKETS_ONCE);
       case RECORDS_WITHOUT_SAMPLER ->
-          "records do not show that the options' rate is theirs, so their monitor may be unsampled. Export the sampler's id, or if the options state every monitor's rate, "
+          "records do not show that the options' rate is theirs, so their monitor may have another. Export the sampler's id, or if the options state every monitor's rate, "
               + add(StatedFact.ALL_MONITORS_SAMPLE);
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it by NTP";
       case FRAMES_WITHOUT_TIME ->
