@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Chosen faults against the real recovery code, in virtual time. */
 class ScriptedFaultsTest {
@@ -207,6 +208,22 @@ class ScriptedFaultsTest {
     a.rebootWith(a.disk);
     b.restartWith(old);
     cluster.assertAllServe();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-3004: the roll call leaves out a displaced disk, and so never completes",
+      withExceptions = AssertionError.class)
+  void aPowerCutNeedsNoOperatorThoughOneDiskIsACopyFromBeforeItWasEmptied() {
+    cluster.hasSwitch = true;
+    SimulatedMachine.Disk old = b.disk;
+    b.restartWith(EMPTY);
+    cluster.assertAllServe();
+
+    cluster.machines.forEach(one -> one.rebootWith(one == b ? old : one.disk));
+    assertThat(cluster.allServe() && cluster.saves())
+        .as("whether all serve, where a waits for %s", a.waitingFor())
+        .isTrue();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatchUpHoldsTest {
   private long nowMs;
@@ -23,6 +24,17 @@ class CatchUpHoldsTest {
 
     holds.advance("b", 3_000, 3_000);
     assertThat(holds.indexes()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L-3704: a short disk holds nothing, so every copy loses its files",
+      withExceptions = AssertionError.class)
+  void aFollowerThatMakesProgressKeepsItsHoldOnAShortDisk() {
+    diskIsShort = true;
+    holds.hold("b", 1_000);
+    holds.advance("b", 2_000, 3_000);
+    assertThat(holds.indexes()).containsExactly(2_000L);
   }
 
   @Test

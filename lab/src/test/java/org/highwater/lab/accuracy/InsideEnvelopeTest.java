@@ -73,6 +73,8 @@ class InsideEnvelopeTest {
   /** Of each router's samples in an epoch, so many never reach its switch. */
   private long lostSamples;
 
+  private long jumboBytes;
+
   /** Of an epoch's records. The others come evenly. */
   private double firstStepPart = 1.0 / STEPS;
 
@@ -222,6 +224,40 @@ class InsideEnvelopeTest {
     lostSamples = 4_000;
 
     assertThat(degradedInside(id -> samples(46_000), 1)).isEmpty();
+  }
+
+  @Test
+  void anotherCustomersOrdinaryFramesDegradeNothing() {
+    assertThat(degradedBesideAGigabitInFramesOf(1_500)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S-3901: a switch's jumbo bytes are charged to every query",
+      withExceptions = AssertionError.class)
+  void anotherCustomersJumboFramesDegradeNothing() {
+    assertThat(degradedBesideAGigabitInFramesOf(9_000)).isEmpty();
+  }
+
+  private List<String> degradedBesideAGigabitInFramesOf(int frameBytes) {
+    inputRate = 256;
+    long header = Header.of(false, 1, 2, 17, 0);
+    List<Row> own =
+        rows(
+            8_000,
+            () -> new Row(0, 1, 0, random.nextLong(10), header, inputRate, 1_500L * inputRate));
+    admit(
+        1,
+        id -> own,
+        Stream.of(
+            "SELECT dst_ip WHERE dst_ip IN (0.0.0.0/24) HAVING SUM(bytes) > 1 Gbps WITHIN 30%"));
+    assertThat(admitted).hasSize(1);
+
+    List<Row> all = new ArrayList<>(own);
+    Row other = new Row(0, 1, 0, 1 << 24, header, inputRate, (long) frameBytes * inputRate);
+    all.addAll(Collections.nCopies(625_000_000 / inputRate / frameBytes, other));
+    jumboBytes = frameBytes > 1_500 ? 625_000_000 : 0;
+    return degradedInside(id -> all, 1);
   }
 
   /**
@@ -644,7 +680,7 @@ class InsideEnvelopeTest {
         : new InputQuality(
             true,
             new InputSampling(
-                inputRate, InputSampling.JUMBO_PACKET_BYTES, 0, lostSamples * inputRate));
+                inputRate, InputSampling.JUMBO_PACKET_BYTES, jumboBytes, lostSamples * inputRate));
   }
 
   /** How many of so many records come before the step. */
