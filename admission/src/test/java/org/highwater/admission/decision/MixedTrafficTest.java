@@ -53,7 +53,7 @@ class MixedTrafficTest {
           int host = random.nextInt(500);
           return flow(
               0x64000000L + host,
-              0x0a000000L + host % 50 * 256,
+              0x0a000000L + host % 50 * 256L,
               random.nextInt(1_024, 65_536),
               443,
               16);
@@ -64,7 +64,7 @@ class MixedTrafficTest {
   /** One switch carries the visitors and so many other flows, of one record each. */
   private double envelopeBeside(
       int others, int theirAddressPairs, Supplier<SampledRecord> other, String query) {
-    long flows = VISITORS + others;
+    long flows = (long) VISITORS + others;
     TestNetwork network = new TestNetwork(AdmissionSettings.withHeadroom(2), 1);
     network.carry(
         device -> {

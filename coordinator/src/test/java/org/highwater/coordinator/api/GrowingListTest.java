@@ -39,7 +39,7 @@ class GrowingListTest extends TwoNodes {
             .mapToObj(
                 n ->
                     new SampledRecord(
-                        0, 0x64000001L, 0, 0x0a010001L + n % 200 * 256, header, 100, 100_000))
+                        0, 0x64000001L, 0, 0x0a010001L + n % 200 * 256L, header, 100, 100_000))
             .toList();
     return new TrafficStats(
         device,

@@ -502,9 +502,9 @@ class OutagesTest {
     start(Scenario.STANDARD);
     submit("src_ip");
     for (int turn = 0; turn < 2; turn++) {
-      timeline.runUntil(Epochs.startMs(EPOCH + 2 * turn) + 2_900);
+      timeline.runUntil(Epochs.startMs(EPOCH + 2L * turn) + 2_900);
       Host other = cluster.startDuplicateOf(0, new SplittableRandom(turn));
-      timeline.runUntil(Epochs.startMs(EPOCH + 2 * turn + 1) + 3_000);
+      timeline.runUntil(Epochs.startMs(EPOCH + 2L * turn + 1) + 3_000);
       cluster.network.crash(other, false);
     }
     timeline.runUntil(timeline.nowMs() + 1_000);
