@@ -759,6 +759,17 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3051](K-3051-the-campaign-checked-no-window.md). The campaign's run of windows checked nothing
 - [K-3055](K-3055-the-readme-hid-open-bugs.md), [K-3056](K-3056-the-guarantees-claimed-too-much.md), [K-3057](K-3057-figures-of-an-earlier-commit.md). The README and the guarantees hid open bugs
 
+## Restores, disks and destinations, found at `eb42b7bc`
+
+- [O-4306](O-4306-unreadable-disks-make-switches-drop-reports.md). Two disks that could not be read made the switches drop their reports
+- [O-4304](O-4304-restore-beside-a-list-drops-limits.md). A restore beside a list of the same name dropped the customers' limits
+- [O-4303](O-4303-join-deletes-saved-reports.md). Changing the voters deleted reports that the coordinators had saved
+- [O-4301](O-4301-history-of-another-query.md). `restore-history` gave one query the series of another
+- [O-4302](O-4302-backup-does-not-wait-for-a-damaged-step.md). After one bad bit, a backup lacked a step that other coordinators had
+- [O-4305](O-4305-bad-sector-keeps-a-coordinator-unready.md). One bad sector under `history/` kept a coordinator unready for good
+- [C-4210](C-4210-other-body-and-null-name.md). Another body with a used key got 201, and a null name erased `NAMED`
+- [C-4208](C-4208-a-destination-of-another-kind-loses-alerts.md). Setting a destination to another kind loses alerts (open)
+
 ## Backlogs, found at `eb42b7bc` and since
 
 - [F-3501](F-3501-resends-fill-the-pool.md). Resent epochs filled the pool, and current answers lacked healthy switches

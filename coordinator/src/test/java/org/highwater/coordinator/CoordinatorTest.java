@@ -132,6 +132,22 @@ class CoordinatorTest {
     }
   }
 
+  @Test
+  void anOrderToJoinLeavesTheSavedReportsIfTheyNameTheirCluster() throws Exception {
+    configure();
+    Path reports = Files.createDirectories(configs.get(0).reportsDir());
+    Path saved = Files.createFile(reports.resolve("7.1"));
+    Path name = Files.createFile(reports.resolve("cluster-000000000000000a"));
+    try (var stopped = new StoppedCoordinator(configs.get(0), Clock.SYSTEM)) {
+      stopped.join("000000000000000b");
+      assertThat(saved).exists();
+
+      Files.delete(name);
+      stopped.join("000000000000000b");
+      assertThat(saved).doesNotExist();
+    }
+  }
+
   /** K-37. A coordinator's machine has the authority's certificate, but not its key. */
   @Test
   void aRestoreThatCannotFindTheRevocationsIsRefused() throws Exception {

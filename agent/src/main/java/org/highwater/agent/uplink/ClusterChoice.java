@@ -33,7 +33,8 @@ final class ClusterChoice {
             || sender.getPredecessorsList().contains(cluster);
     if (serving && isOwn) {
       servedMs = nowMs;
-    } else if (serving) {
+    } else if (serving && !sender.getCluster().isEmpty()) {
+      // A coordinator of 0.2.0 serves without an id while it cannot read its log.
       other = Optional.of(sender.getCluster());
     }
     return isOwn;

@@ -57,4 +57,13 @@ class ClusterChoiceTest {
     assertThat(choice.moveIfDue(60_000)).as("it keeps its plan and its reports").isEmpty();
     assertThat(choice.hear(OLD, true, 60_000)).isFalse();
   }
+
+  @Test
+  void aSwitchNeverLeavesItsClusterForCoordinatorsThatNameNone() {
+    choice.hear(OLD, true, 0);
+    choice.hear(Greeting.getDefaultInstance(), true, 60_000);
+
+    assertThat(choice.moveIfDue(60_000)).isEmpty();
+    assertThat(choice.current()).isEqualTo("old");
+  }
 }

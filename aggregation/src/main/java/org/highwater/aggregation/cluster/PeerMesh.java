@@ -163,8 +163,15 @@ public final class PeerMesh implements Connection.Listener {
     roundTrips = new RoundTrips(name);
   }
 
-  /** Call it before the first catalog is set. The arguments are those of a {@link Greeting}. */
+  /**
+   * Call it before the first catalog is set. The arguments are those of a {@link Greeting}. A node
+   * whose log has become unreadable names no cluster, but still has the catalog and the reports of
+   * its last one. So it goes on greeting as a member of that.
+   */
   public void belongTo(String cluster, List<String> predecessors, int wireVersion) {
+    if (cluster.isEmpty() && !greeting.getCluster().isEmpty()) {
+      return;
+    }
     int told = wireVersion > WireVersion.FIRST ? wireVersion : 0;
     if (!cluster.equals(greeting.getCluster())
         || !predecessors.equals(greeting.getPredecessorsList())

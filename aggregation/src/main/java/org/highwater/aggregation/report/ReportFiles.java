@@ -16,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
@@ -32,10 +34,14 @@ import org.slf4j.LoggerFactory;
  * A folder with one file for each epoch and sync, named {@code EPOCH.NUMBER}. A record is its
  * length, its CRC-32C and its bytes, and a file is read up to its first damaged one. Nothing
  * depends on these files but revisions, so an error is counted and stops nothing.
+ *
+ * <p>An empty file, {@code cluster-ID}, names the cluster whose plan measured them. Folders of
+ * 0.2.0 lack it.
  */
 final class ReportFiles implements ReportDisk {
   private static final Logger LOG = LoggerFactory.getLogger(ReportFiles.class);
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})\\.(\\d{1,18})");
+  static final String CLUSTER_PREFIX = "cluster-";
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
   /** The files take at most a tenth of the free space, since the log needs it more. */
@@ -46,6 +52,7 @@ final class ReportFiles implements ReportDisk {
   private final Executor writer;
   private final Executor owner;
   private final Counter failures;
+  private final Set<String> savedFor = new HashSet<>();
   private Map<Long, List<byte[]>> saved = new TreeMap<>();
 
   /** These four belong to the writer. */
@@ -79,8 +86,50 @@ final class ReportFiles implements ReportDisk {
     }
   }
 
+  @Override
+  public boolean belongTo(String cluster, List<String> predecessors) {
+    boolean keeps =
+        savedFor.isEmpty()
+            || savedFor.contains(cluster)
+            || predecessors.stream().anyMatch(savedFor::contains);
+    if (!savedFor.equals(Set.of(cluster))) {
+      writer.execute(() -> handOver(cluster, keeps));
+    }
+    return keeps;
+  }
+
+  /** In an order in which no crash leaves reports with no name, or with an unrelated cluster's. */
+  private void handOver(String cluster, boolean keeps) {
+    try {
+      if (!keeps) {
+        for (Map<Path, Long> files : fileBytes.values()) {
+          for (Path file : files.keySet()) {
+            DurableFiles.delete(file);
+          }
+        }
+        fileBytes.clear();
+        totalBytes = 0;
+      }
+      DurableFiles.createDirectories(folder);
+      DurableFiles.sync(Files.write(folder.resolve(CLUSTER_PREFIX + cluster), new byte[0]));
+      DurableFiles.sync(folder);
+      for (String former : savedFor) {
+        if (!former.equals(cluster)) {
+          DurableFiles.delete(folder.resolve(CLUSTER_PREFIX + former));
+        }
+      }
+    } catch (IOException e) {
+      failures.increment();
+      LOG.warn("Could not note whose reports are saved in {}: {}", folder, e.toString());
+    }
+  }
+
   private void read(Path file) {
-    Matcher name = NAME.matcher(file.getFileName().toString());
+    String fileName = file.getFileName().toString();
+    if (fileName.startsWith(CLUSTER_PREFIX)) {
+      savedFor.add(fileName.substring(CLUSTER_PREFIX.length()));
+    }
+    Matcher name = NAME.matcher(fileName);
     if (!name.matches()) {
       return;
     }

@@ -453,6 +453,7 @@ public final class ReportNode {
             !catalog.plan().queries().isEmpty());
         followLog();
         lastContributors = log.installedSwitches() > 0 ? DeviceSet.EMPTY : recentContributors();
+        saved.belongTo(log.cluster(), log.predecessors());
         // Its clock may be slow, so later epochs wait for the cluster's time.
         saved.restoreUpTo(currentEpoch());
       }

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -23,6 +24,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.build.Build;
+import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.link.CertificateExpiry;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.DroppedConnections;
@@ -178,5 +180,12 @@ public final class ReportPath implements AutoCloseable {
     peerThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     workers.shutdownNow();
     writer.shutdownNow();
+  }
+
+  /** Whether the reports in this folder name their cluster, so that no other will take them. */
+  public static boolean namesItsCluster(Path reportsDir) throws IOException {
+    return Files.isDirectory(reportsDir)
+        && DurableFiles.children(reportsDir).stream()
+            .anyMatch(file -> file.getFileName().toString().startsWith(ReportFiles.CLUSTER_PREFIX));
   }
 }

@@ -31,6 +31,16 @@ public interface ReportDisk {
   Map<Long, List<byte[]>> takeSaved();
 
   /**
+   * Notes whose reports are saved from now on. Call it once, before any is saved.
+   *
+   * @return false if the earlier ones were measured by the plan of a cluster that this one does not
+   *     carry on from. They are then deleted
+   */
+  default boolean belongTo(String cluster, List<String> predecessors) {
+    return true;
+  }
+
+  /**
    * Adds to an epoch's records, if the disk has room. They then outlive the process.
    *
    * @param records are read by another thread

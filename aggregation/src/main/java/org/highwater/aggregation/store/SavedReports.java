@@ -57,6 +57,13 @@ public final class SavedReports {
     unrestored = new TreeMap<>(disk.takeSaved());
   }
 
+  /** Drops what was saved for an unrelated cluster. Call it once, before anything is restored. */
+  public void belongTo(String cluster, List<String> predecessors) {
+    if (!disk.belongTo(cluster, predecessors)) {
+      unrestored.clear();
+    }
+  }
+
   /**
    * Puts what earlier processes saved of the epochs up to this one in the store, as spare copies.
    * The store must know its window and the revocations. What it refuses is deleted.

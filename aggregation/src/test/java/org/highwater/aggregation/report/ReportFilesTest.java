@@ -61,6 +61,20 @@ class ReportFilesTest {
     assertThat(metrics.counter("highwater.reports.unsaved").count()).isEqualTo(2);
   }
 
+  @Test
+  void reportsPassToAClusterThatCarriesOnFromTheirsAndToNoOther() throws IOException {
+    ReportFiles first = open(1_000);
+    first.save(7, List.of(FIRST), () -> done++);
+    assertThat(first.belongTo("sealed", List.of())).as("those of 0.2.0").isTrue();
+    assertThat(ReportPath.namesItsCluster(directory.resolve("reports"))).isTrue();
+
+    assertThat(open(1_000).belongTo("sealed", List.of())).isTrue();
+    assertThat(open(1_000).belongTo("resized", List.of("sealed"))).isTrue();
+    assertThat(open(1_000).takeSaved()).containsOnlyKeys(7L);
+    assertThat(open(1_000).belongTo("forced", List.of())).isFalse();
+    assertThat(open(1_000).takeSaved()).isEmpty();
+  }
+
   private ReportFiles open(long limitBytes) {
     return new ReportFiles(
         directory.resolve("reports"), limitBytes, Runnable::run, Runnable::run, metrics);

@@ -80,6 +80,7 @@ final class ReportNodeFixture implements AnswerLog {
 
   long finalizedBelowEpoch;
   boolean caughtUp = true;
+  String id = "";
   int installedSwitches;
   private final Receipts receipts;
   boolean secondIsOutOfTouch;
@@ -298,6 +299,11 @@ final class ReportNodeFixture implements AnswerLog {
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  @Override
+  public String cluster() {
+    return id;
   }
 
   @Override

@@ -89,4 +89,22 @@ class RestartWithoutMajorityTest {
     cluster.run(8_000);
     return cluster.answers.stream().map(answer -> answer.contributors()).toList();
   }
+
+  @Test
+  void aNodeWhoseLogBecomesUnreadableStillNamesItsClusterToSwitches() {
+    cluster.id = "own";
+    cluster.caughtUp = true;
+    cluster.run(500);
+    cluster.id = "";
+    cluster.run(500);
+    cluster.toHostile.clear();
+    connect(BigInteger.TEN);
+    cluster.run(500);
+
+    assertThat(cluster.toHostile)
+        .map(message -> Messages.parseControl(message, Downstream.parser()))
+        .filteredOn(Downstream::hasGreeting)
+        .extracting(told -> told.getGreeting().getCluster())
+        .containsOnly("own");
+  }
 }

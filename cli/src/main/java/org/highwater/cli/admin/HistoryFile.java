@@ -110,6 +110,7 @@ record HistoryFile(Path path) {
     long series = 0;
     long refused = 0;
     long awaited = 0;
+    long lacking = 0;
     boolean hasEnded = false;
     try (BufferedReader in = Files.newBufferedReader(path)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
@@ -118,6 +119,7 @@ record HistoryFile(Path path) {
         series += reply.path("series").asLong();
         refused += reply.path("refused").asLong();
         awaited = reply.path("awaited").asLong();
+        lacking += page.path("lacking").asLong();
         hasEnded = !page.hasNonNull("next");
       }
     } catch (InvalidQueryException e) {
@@ -130,6 +132,11 @@ record HistoryFile(Path path) {
           ExitCodes.ATTENTION,
           "%s is loaded, but for %s. Either this cluster has its own steps for those minutes, or 'highwater upgrade finalize' must run first"
               .formatted(path, Figures.count(refused, "step", "steps")));
+    } else if (lacking > 0) {
+      throw new CommandException(
+          ExitCodes.ATTENTION,
+          "%s is loaded, but was saved without at least %s. Load the history of another backup too, if you have one"
+              .formatted(path, Figures.count(lacking, "step", "steps")));
     }
     return new Restored(series, awaited);
   }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
+import org.highwater.aggregation.report.ReportPath;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.supervisor.Founding;
@@ -97,10 +98,15 @@ public final class StoppedCoordinator implements AutoCloseable {
             });
   }
 
-  /** Has this coordinator give up its own log for that cluster's when it next starts. */
+  /**
+   * Has this coordinator give up its own log for that cluster's when it next starts. Only then can
+   * it tell whether that cluster carries on from its own, and so needs the saved reports.
+   */
   public void join(String cluster) throws IOException {
     new BootstrapRequests(config.dataDir()).join(cluster);
-    dropReports();
+    if (!ReportPath.namesItsCluster(config.reportsDir())) {
+      dropReports();
+    }
   }
 
   @Override

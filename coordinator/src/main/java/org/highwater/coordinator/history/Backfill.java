@@ -81,10 +81,15 @@ public final class Backfill {
     unchecked.addFirst(StepFiles.fileOf(step));
   }
 
-  /** Has the files checked again that could not be filled. */
+  /** Has the files checked again that could not be filled, or that anybody could not read. */
   public synchronized void retry() {
+    files.takeUnreadable().forEach(unchecked::addFirst);
     unchecked.addAll(lacking);
     lacking.stream().filter(owed::contains).forEach(unchecked::addFirst);
+  }
+
+  synchronized boolean isLacking(StepId file) {
+    return lacking.contains(file);
   }
 
   public synchronized int owedFiles() {
@@ -111,22 +116,38 @@ public final class Backfill {
     boolean isWhole = false;
     boolean isSettled = false;
     try {
-      Map<Long, ByteString> present = files.read(file);
-      List<StepId> wanted = new ArrayList<>();
-      history
-          .find(file.getQuery())
-          .ifPresent(series -> wanted.addAll(series.keptIn(file, nowMinute)));
-      wanted.removeIf(step -> present.containsKey(step.getMinute()));
-      boolean haveAllReplied = true;
-      for (Peer peer : wanted.isEmpty() ? List.<Peer>of() : peers.get()) {
-        haveAllReplied &= copy(wanted, peer);
+      Set<Long> present;
+      try {
+        present = files.read(file).keySet();
+      } catch (IOException unreadable) {
+        // The error may pass, so the file gives way only to a whole copy.
+        List<StepId> wanted = keptIn(file, history, nowMinute);
+        List<StoredStep> copies = new ArrayList<>();
+        isSettled = copy(wanted, copies::addAll);
+        if (copies.isEmpty() || !wanted.isEmpty()) {
+          throw unreadable;
+        }
+        files.replace(file, copies);
+        present = files.read(file).keySet();
       }
+      List<StepId> wanted = new ArrayList<>();
+      for (StepId step : keptIn(file, history, nowMinute)) {
+        if (!present.contains(step.getMinute())) {
+          wanted.add(step);
+        }
+      }
+      boolean haveAllReplied = copy(wanted, files::write);
       isWhole = wanted.isEmpty();
       isSettled = isWhole || haveAllReplied;
       return Optional.of(files.bytesOf(file));
     } finally {
       note(file, isWhole, isSettled);
     }
+  }
+
+  private static List<StepId> keptIn(StepId file, HistoryState history, long nowMinute) {
+    return new ArrayList<>(
+        history.find(file.getQuery()).map(each -> each.keptIn(file, nowMinute)).orElse(List.of()));
   }
 
   private synchronized void note(StepId file, boolean isWhole, boolean isSettled) {
@@ -141,8 +162,20 @@ public final class Backfill {
     }
   }
 
-  /** Takes out of the list what the peer had. Returns false if a reply did not come. */
-  private boolean copy(List<StepId> wanted, Peer peer) throws IOException {
+  private interface Receiver {
+    void take(List<StoredStep> steps) throws IOException;
+  }
+
+  /** Takes out of the list what the peers had. Returns false if a reply did not come. */
+  private boolean copy(List<StepId> wanted, Receiver receiver) throws IOException {
+    boolean haveAllReplied = true;
+    for (Peer peer : wanted.isEmpty() ? List.<Peer>of() : peers.get()) {
+      haveAllReplied &= copy(wanted, peer, receiver);
+    }
+    return haveAllReplied;
+  }
+
+  private boolean copy(List<StepId> wanted, Peer peer, Receiver receiver) throws IOException {
     while (!wanted.isEmpty()) {
       HistoryPage.Builder request = HistoryPage.newBuilder();
       wanted.forEach(step -> request.addSteps(StoredStep.newBuilder().setId(step)));
@@ -152,7 +185,7 @@ public final class Backfill {
       } catch (IOException unreachable) {
         return false;
       }
-      files.write(given);
+      receiver.take(given);
       if (!wanted.removeAll(given.stream().map(StoredStep::getId).toList())) {
         break;
       }

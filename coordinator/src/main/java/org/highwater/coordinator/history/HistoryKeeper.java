@@ -171,6 +171,11 @@ public final class HistoryKeeper implements AutoCloseable {
     backfill.checkFirst(step);
   }
 
+  /** Whether the last check of this step's file left it short, though the others were asked. */
+  public boolean hasAskedInVainFor(StepId step) {
+    return backfill.isLacking(StepFiles.fileOf(step));
+  }
+
   public long bytes() {
     return files.bytesByQuery().values().stream().mapToLong(Long::longValue).sum();
   }

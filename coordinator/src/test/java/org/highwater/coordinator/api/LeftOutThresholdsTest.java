@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.highwater.coordinator.api.Node.Response;
 import org.junit.jupiter.api.Test;
 
@@ -73,5 +74,25 @@ class LeftOutThresholdsTest extends TwoNodes {
         .isNotEqualTo(first.get("threshold"))
         .isEqualTo(rehearsed.get("threshold"));
     assertThat(second.get("version").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  void aBodyThatLeavesOutWhatTheFirstStatedIsNoRetry() {
+    String stated = "{'text': 'SELECT dst_ip HAVING SUM(bytes) > 50 Gbps WITHIN 40%'}";
+    assertThat(send(a, "POST", "", stated, "Idempotency-Key", "k").status()).isEqualTo(201);
+
+    for (String other :
+        List.of("{'text': 'SELECT dst_ip BY SUM(bytes)'}", stated.replace(" WITHIN 40%", ""))) {
+      assertThat(send(a, "POST", "", other, "Idempotency-Key", "k").status()).isEqualTo(409);
+    }
+    assertThat(send(b, "POST", "", stated + " ", "Idempotency-Key", "k").status()).isEqualTo(201);
+  }
+
+  @Test
+  void aNullNameLeavesTheNameInTheText() {
+    String body =
+        "{\"text\": \"SELECT src_ip HAVING SUM(bytes) > 50 Gbps NAMED 'big'\", \"name\": null}";
+
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", body).text("name")).isEqualTo("big");
   }
 }

@@ -3,6 +3,8 @@ package org.highwater.coordinator.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.core.list.ListLimits;
@@ -100,5 +102,28 @@ class ListUploadsTest extends TwoNodes {
 
   private Response explain(String token, String file) {
     return b.send(token, "POST", LIST + "/explain", file, "Content-Type", "text/csv");
+  }
+
+  @Test
+  void aRestoreIsRefusedWhileAListWithoutItsLimitsWouldReplaceTheBackups() throws IOException {
+    String list = "/v1/lists/customers";
+    String plain = "{\"entries\": {\"10.0.0.0/8\": \"acme\"}}";
+    String limited = plain.replace("}}", "}, \"columns\": {\"limit\": {\"acme\": \"9 Gbps\"}}}");
+    String query =
+        "SELECT dst_ip@customers HAVING bytes > dst_ip@customers.limit ELSE 10 Gbps WITHIN 20%";
+    a.send(ADMIN, "PUT", list, limited);
+    a.send(ADMIN, "POST", "/v1/queries", "{\"text\": \"" + query + "\"}");
+    String backup = a.get("/v1/backup").raw().body();
+
+    try (Node fresh = new Node(directory.resolve("fresh"), "a", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.send(ADMIN, "PUT", list, plain);
+      Node.Response refused = fresh.send(ADMIN, "POST", "/v1/restore", backup);
+      assertThat(refused.status()).isEqualTo(409);
+      assertThat(refused.text("detail")).contains("q-1", "has no column limit");
+
+      fresh.send(ADMIN, "DELETE", list, null);
+      assertThat(fresh.send(ADMIN, "POST", "/v1/restore", backup).number("queries")).isOne();
+      assertThat(fresh.get(list).json().path("column_names").toString()).contains("limit");
+    }
   }
 }

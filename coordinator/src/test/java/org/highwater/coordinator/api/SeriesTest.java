@@ -2,13 +2,16 @@ package org.highwater.coordinator.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +27,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.history.Backfill;
 import org.highwater.coordinator.history.HistoryBudget;
 import org.highwater.coordinator.history.RollUps;
@@ -37,10 +41,12 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.json.SeriesJson;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.StepFiles;
 import org.highwater.state.history.UnwrittenSteps;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.HistoryPage;
 import org.highwater.state.message.RolledMinute;
 import org.highwater.state.message.StepId;
 import org.highwater.state.message.StoredStep;
@@ -565,6 +571,89 @@ class SeriesTest extends TwoNodes {
       assertThat(points(fresh, 60)).isEqualTo(before);
       assertThat(fresh.backend.state().history().awaited()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQueryThatOnlyHasTheNumberOfASeriesDoesNotGetIt(boolean namesItsQuery) throws IOException {
+    play(a, 50);
+    String backup = a.get("/v1/backup").raw().body();
+    List<JsonNode> pages = pagesOf(a);
+    if (!namesItsQuery) {
+      HistoryPage.Builder first = HistoryPage.newBuilder();
+      String data =
+          Base64.getEncoder()
+              .encodeToString(
+                  first.addAllSeries(a.backend.state().history().save()).build().toByteArray());
+      ((ObjectNode) pages.getFirst()).put("data", data).put("sha256", Secrets.sha256(data));
+    }
+
+    try (Node other = new Node(directory.resolve("other"), "a", new ArrayList<>(), fleet, PLAIN)) {
+      assertThat(other.send(Node.ADMIN, "POST", "/v1/queries", KEPT).text("id")).isEqualTo(id);
+      assertThat(load(other, pages.subList(0, 1)).text("detail")).contains("another query");
+      assertThat(other.backend.state().history().all()).isEmpty();
+    }
+    try (Node fresh = restored(backup)) {
+      load(fresh, pages);
+      assertThat(points(fresh, 60)).isNotEmpty().isEqualTo(points(a, 60));
+    }
+  }
+
+  /** Returns the second coordinator's first file of minutes, once the steps are in files. */
+  private Path fileOfTheSecond() throws IOException, InterruptedException {
+    play(a, 50);
+    b.log().applyAll();
+    a.backend.history().files().writeWaiting();
+    b.backend.history().files().writeWaiting();
+    await(() -> b.backend.history().uncheckedFiles() == 0);
+    return DurableFiles.tree(directory.resolve("b-history")).stream()
+        .filter(file -> file.getFileName().toString().startsWith("0-"))
+        .sorted()
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackupLacksAStepOnlyOnceTheOthersHaveBeenAskedForIt(boolean anotherHasIt) throws Exception {
+    Path file = fileOfTheSecond();
+    b.log().others =
+        anotherHasIt
+            ? new Backfill(a.backend.history().files(), List::of)::answer
+            : _ -> new byte[0];
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[5] ^= 1;
+    Files.write(file, bytes);
+
+    String path = "/v1/backup/history?after=0.0.0.0";
+    Node.Response page = b.get(path);
+    for (; page.status() == 503; page = b.get(path)) {
+      Thread.sleep(20);
+    }
+    assertThat(page.number("lacking")).isEqualTo(anotherHasIt ? 0 : 1);
+  }
+
+  @Test
+  void aFileThatCannotBeReadGivesWayOnlyToAWholeCopy() throws Exception {
+    Path file = fileOfTheSecond();
+    b.backend.history().close();
+    Files.delete(file);
+    Files.createSymbolicLink(file, file);
+    assertThat(series(b, 60, "").status()).isEqualTo(503);
+    HistoryState history = b.backend.state().history();
+    long nowMinute = b.backend.history().nowMinute();
+    List<Backfill.Peer> peers = new ArrayList<>();
+    Backfill own = new Backfill(b.backend.history().files(), () -> peers);
+
+    own.retry();
+    assertThatIOException().isThrownBy(() -> own.checkNext(history, nowMinute));
+    assertThat(file).isSymbolicLink();
+
+    peers.add(new Backfill(a.backend.history().files(), List::of)::answer);
+    own.retry();
+    own.checkNext(history, nowMinute);
+    assertThat(own.lackingFiles()).isZero();
+    assertThat(points(b, 60)).isNotEmpty().isEqualTo(points(a, 60));
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.highwater.state.history;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,8 +28,8 @@ import org.highwater.wire.disk.DurableFiles;
 
 /**
  * One coordinator's steps on disk. A file holds 64 neighbouring steps of one run and resolution, in
- * any order, and is only ever appended to or deleted. A step that fails its checksum is treated as
- * absent. Safe for any thread.
+ * any order, and is only ever appended to or deleted, unless it cannot be read. A step that fails
+ * its checksum is treated as absent. Safe for any thread.
  *
  * <p>A record is a CRC-32C of the rest, the content's length, the step's minute, and the content.
  */
@@ -48,6 +50,7 @@ public final class StepFiles {
   private final Path directory;
   private final UnwrittenSteps unwritten;
   private final Map<Long, Long> bytesByQuery = new ConcurrentHashMap<>();
+  private final Set<StepId> unreadable = ConcurrentHashMap.newKeySet();
 
   public StepFiles(Path directory, UnwrittenSteps unwritten) {
     this.directory = directory;
@@ -160,6 +163,22 @@ public final class StepFiles {
     }
   }
 
+  /** The files that could not be read since the last call. */
+  public List<StepId> takeUnreadable() {
+    List<StepId> taken = List.copyOf(unreadable);
+    taken.forEach(unreadable::remove);
+    return taken;
+  }
+
+  /** Puts a file with just these steps in the place of one that cannot be read, atomically. */
+  public synchronized void replace(StepId file, List<StoredStep> steps) throws IOException {
+    ByteArrayOutputStream records = new ByteArrayOutputStream();
+    steps.forEach(step -> records.writeBytes(recordOf(step).array()));
+    long sizeBefore = bytesOf(file);
+    DurableFiles.write(pathOf(file), records.toByteArray());
+    bytesByQuery.merge(file.getQuery(), records.size() - sizeBefore, Long::sum);
+  }
+
   private void append(StepId file, List<StoredStep> steps) throws IOException {
     Contents before = contentsOf(file);
     Path path = pathOf(file);
@@ -194,6 +213,9 @@ public final class StepFiles {
       bytes = Files.readAllBytes(pathOf(file));
     } catch (NoSuchFileException none) {
       return new Contents(steps, 0);
+    } catch (IOException e) {
+      unreadable.add(file);
+      throw e;
     }
     ByteBuffer records = ByteBuffer.wrap(bytes);
     int end = 0;

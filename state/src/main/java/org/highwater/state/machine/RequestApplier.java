@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ListLimits;
+import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
@@ -31,6 +33,7 @@ import org.highwater.state.message.Role;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedList;
+import org.highwater.state.message.SavedQuery;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
 import org.highwater.state.message.TurnOverviewOn;
@@ -448,6 +451,9 @@ final class RequestApplier {
       case RESTORE -> {
         parts.queries.requireUnused();
         Backup backup = parts.restoreParts.complete(command.getRestore());
+        if (checksRules(command)) {
+          requireOwnListsToSuit(backup);
+        }
         restore(backup, command);
         if (command.getCaller().getRules() >= 8) {
           parts.alerts.noteRestart(backup.getAlerts().getDestinationsList());
@@ -625,6 +631,26 @@ final class RequestApplier {
         backup.toBuilder().setIdsFromClock(true).build(),
         Command.newBuilder().setTimestampMs(nowMs).setCaller(founder).build());
     parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
+  }
+
+  /** This cluster's lists take the place of the backup's, so its queries must find their limits. */
+  private void requireOwnListsToSuit(Backup backup) {
+    for (SavedQuery saved : backup.getQueries().getQueriesList()) {
+      StoredQuery stored = StoredQuery.load(saved);
+      Query query = stored.newest().query();
+      Optional<String> mismatch =
+          Optional.ofNullable(query.threshold().byLabel())
+              .filter(_ -> stored.isStanding())
+              .flatMap(column -> parts.queries.lists().find(column.list()))
+              .map(own -> own.version().content())
+              .flatMap(content -> KeyThresholds.mismatch(query, content));
+      if (mismatch.isPresent()) {
+        throw new CommandRejectedException(
+            Code.CONFLICT,
+            "a list of this cluster would replace the backup's, and break %s: %s. Remove that list, and restore again"
+                .formatted(QueryIds.of(stored.number()), mismatch.get()));
+      }
+    }
   }
 
   /** Whatever this cluster has acknowledged is newer than the backup, and stays. */

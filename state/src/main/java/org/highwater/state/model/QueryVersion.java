@@ -54,6 +54,16 @@ public record QueryVersion(
     return wasSentAs(bodyDigest) || planned.query().equals(query);
   }
 
+  /** The same for a request that may leave to admission only what this one's did. */
+  public boolean isRepeatedBy(QueryRequest request, long bodyDigest) {
+    boolean leavesMore =
+        (request.leavesThreshold() && !receipt.getChosenThreshold())
+            || (request.leavesEpsilon() && !receipt.getChosenEpsilon());
+    return leavesMore
+        ? wasSentAs(bodyDigest)
+        : isRepeatedBy(request.completedLike(query()), bodyDigest);
+  }
+
   public boolean wasSentAs(long bodyDigest) {
     return bodyDigest != 0 && bodyDigest == receipt.getBodyDigest();
   }

@@ -11,6 +11,7 @@ import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.message.RaisedAlerts;
 import org.highwater.state.message.SavedAlerts;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueuedAlertsTest {
   private static final AlertDestination NOC = AlertDestination.newBuilder().setName("noc").build();
@@ -63,5 +64,19 @@ class QueuedAlertsTest {
     alerts.put(NOC.toBuilder().setKind(AlertDestination.Kind.ALERTMANAGER).build());
     assertThat(alerts.save().getQueuesList()).isEmpty();
     assertThat(alerts.rules()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "C-4208: a destination that becomes a webhook is not told what is firing",
+      withExceptions = AssertionError.class)
+  void anAlertmanagerThatBecomesAWebhookIsToldWhatIsFiring() {
+    alerts.put(NOC.toBuilder().setKind(AlertDestination.Kind.ALERTMANAGER).build());
+    raise(progress(5, 1).addTracks(AlertTrack.newBuilder().setKey("on").setFiring(true)), "on");
+    alerts.put(NOC);
+
+    assertThat(alerts.queueOf(RULE).getAlertsList())
+        .extracting(alert -> alert.getTrack().getKey())
+        .containsExactly("on");
   }
 }

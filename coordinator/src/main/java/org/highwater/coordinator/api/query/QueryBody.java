@@ -76,7 +76,7 @@ final class QueryBody {
     }
     QueryRequest query =
         QueryText.parseRequest(RequestBody.of(call, "text", "name").text("text"), names);
-    return json.has("name")
+    return json.hasNonNull("name")
         ? QueryJson.parseRequest(QueryJson.write(query).set("name", json.get("name")), names)
         : query;
   }

@@ -148,7 +148,7 @@ public final class Submissions {
   }
 
   private Reply repeated(StoredQuery earlier, QueryRequest query, long bodyDigest) {
-    if (!earlier.first().isRepeatedBy(query.completedLike(earlier.first().query()), bodyDigest)) {
+    if (!earlier.first().isRepeatedBy(query, bodyDigest)) {
       throw new Problem(
           Problem.Kind.CONFLICT, "this Idempotency-Key was used for a different query");
     }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
@@ -20,10 +21,12 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.core.history.Resolution;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.QueryIds;
 import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.StepFiles;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.HistoryPage;
+import org.highwater.state.message.SavedSeries;
 import org.highwater.state.message.StepId;
 import org.highwater.state.message.StoredStep;
 
@@ -60,8 +63,11 @@ public final class HistoryBackups {
     if (after == null) {
       HistoryState history = backend.state().history();
       // Each series that is awaited lacks at least one step.
-      return reply(
-          HistoryPage.newBuilder().addAllSeries(history.save()), FIRST, history.awaited().size());
+      HistoryPage.Builder first = HistoryPage.newBuilder();
+      for (SavedSeries series : history.save()) {
+        first.addSeries(series.toBuilder().setSubmittedAtMs(submittedAtMs(series).orElse(0L)));
+      }
+      return reply(first, FIRST, history.awaited().size());
     }
     StepId last = place(after);
     return new Continued(
@@ -73,6 +79,33 @@ public final class HistoryBackups {
             throw new Problem(Problem.Kind.UNAVAILABLE, "cannot read the series: " + e);
           }
         });
+  }
+
+  /** Of this cluster's query with the series' number. A restore keeps that time. */
+  private Optional<Long> submittedAtMs(SavedSeries series) {
+    return backend
+        .state()
+        .queries()
+        .find(series.getQuery())
+        .map(query -> query.first().receipt().getSubmittedAtMs());
+  }
+
+  private void requireOwnQuery(SavedSeries series) {
+    if (submittedAtMs(series).filter(atMs -> isOfAnotherQuery(series, atMs)).isPresent()) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "this history is of another query than this cluster's %s. Restore its backup into a new cluster, and then its history"
+              .formatted(QueryIds.of(series.getQuery())));
+    }
+  }
+
+  /** A series that does not name its query's time is at least not of one that came after it. */
+  private static boolean isOfAnotherQuery(SavedSeries series, long submittedAtMs) {
+    return series.getSubmittedAtMs() != 0
+        ? series.getSubmittedAtMs() != submittedAtMs
+        : series.getRunsCount() > 0
+            && series.getRunsList().getLast().getEndMinute() * Resolution.MS_A_MINUTE
+                <= submittedAtMs;
   }
 
   private static StepId place(String text) {
@@ -102,6 +135,7 @@ public final class HistoryBackups {
     StepId file = last;
     Map<Long, ByteString> inFile = Map.of();
     int lacking = 0;
+    boolean mayYetCome = false;
     for (int bytes = 0; bytes < PAGE_BYTES && steps.hasNext(); ) {
       step = steps.next();
       if (!StepFiles.fileOf(step).equals(file)) {
@@ -113,12 +147,14 @@ public final class HistoryBackups {
         StoredStep stored = StoredStep.newBuilder().setId(step).setContent(content).build();
         page.addSteps(stored);
         bytes += stored.getSerializedSize();
-      } else if (backend.history().uncheckedFiles() > backend.history().lackingFiles()) {
-        throw new Problem(Problem.Kind.UNAVAILABLE, "this coordinator is still copying history");
       } else {
+        mayYetCome |= !backend.history().hasAskedInVainFor(step);
         backend.history().fetch(step);
         lacking++;
       }
+    }
+    if (mayYetCome) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "this coordinator is still copying history");
     }
     String next =
         step.getQuery() + "." + step.getRun() + "." + step.getResolution() + "." + step.getMinute();
@@ -150,6 +186,7 @@ public final class HistoryBackups {
     }
     HistoryPage page = parse(json);
     backend.catchUp();
+    page.getSeriesList().forEach(this::requireOwnQuery);
     boolean awaits = backend.isUpgradedFromWire9();
     if (page.getSeriesCount() > 0) {
       backend.change(

@@ -1,0 +1,15 @@
+# O-4304: A restore beside a list of the same name dropped the customers' limits
+
+**Found by** a model that tested the operator's tools and had not written them.
+
+**How it showed.** A list without its column `limit` was imported into the new cluster before `backup restore`. The restore succeeded, every label was judged by the `ELSE` threshold, and an `ok` answer left out a customer at six times its limit.
+
+**Cause.** The new cluster's list replaces the backup's, as is meant. But the check that a list suits its queries ran only when a list or a query was saved, and a restore pairs them in a third way.
+
+**Fix.** The log refuses such a restore with a 409 that names the query, the list and the column. It uses the same `KeyThresholds.mismatch`, so a column in the wrong unit is refused too. The check is in the log, so no import can slip in after it. A kept list that suits but has lower limits is not priced again; that was only read, and not run.
+
+**Test.** `ListUploadsTest.aRestoreIsRefusedWhileAListWithoutItsLimitsWouldReplaceTheBackups`.
+
+**Cost.** The backup's queries are parsed once more. It was not timed.
+
+**Runs.** The tester's script failed before the fix and passed after it. Its control was not run again. The machine was shared, with load averages over 100.
