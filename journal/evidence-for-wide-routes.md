@@ -27,7 +27,7 @@ The options that lost were reasoned, and not built.
 | How long does a proof last? | It begins a route for a minute. Once a later answer refutes it, it keeps a route for only its own hold-down | For the alert's life, a host's flood keeps its neighbours dropped. Only while the evidence lasts, a route that hides its attack would end at once. The first version asked for a refutation *after* that hold-down, so a host's flood that ended just before still prolonged it |
 | A carpet on one /24, and a rule for /16s | A narrower prefix that is proved, and has a rule at that destination, is discounted like a host | The bare rule drops the /16, which the old design did not. Discounting every listed /24 leaves a /16 undropped when all its /24s are just over their threshold, and none is proved |
 
-The narrower rule counts only if its query has the same filter, measure and window. With another, a carpet on one /24 can drop a /16 that passes without its hosts.
+At first the narrower rule counted only if its query had the same filter, measure and window. [Now the same measure is enough](bugs/A-4501-carpet-drops-its-network-across-windows.md).
 
 ## Ranges
 
@@ -37,7 +37,7 @@ A tighter bound on the largest host would not help, since an even carpet's keys 
 So neighbouring keys pass together: what they drop must pass the threshold without one unlisted host. To keep a host's prefix from borrowing a carpet's traffic, neighbours differ by at most one in length, and fill at least half of each prefix on the way up.
 Exact tiling would be simpler, but at the margin only half of a carpet's keys are listed. A range's longest prefixes are not cut up, and are judged one by one.
 
-What remains: a prefix that passes the threshold with one unlisted host and its neighbours, and lies right beside a carpet that is as dense, is taken for a part of it. The range's answer cannot tell the two apart.
+What remains: a prefix that passes the threshold with one unlisted host and its neighbours, and lies right beside a carpet that is as dense, is taken for a part of it. The range's answer cannot tell the two apart. [A tester showed](runs/breaking-wide-routes.md) that this reaches further, and two of its cases are fixed.
 And at four thresholds, two quarters that are listed alone may not pass. In `WideRoutesTest` that carpet is not dropped with its first answer, and is by its third.
 
 ## Cost

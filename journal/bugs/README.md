@@ -671,6 +671,13 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3007](K-3007-four-more-ways-to-a-prefix.md). A flood on one host dropped its prefix in four more ways
 - [K-3007b](K-3007b-host-completes-the-wait.md). A host's flood completed the wait that a spread burst had begun
 - [K-3045](K-3045-late-route-for-a-carpet.md). A carpet's route could come very late
+- [A-4501](A-4501-carpet-drops-its-network-across-windows.md). A carpet on one /24 dropped its /16 if their rules had different windows
+- [A-4502](A-4502-listed-host-passes-with-a-carpet.md). A range dropped a listed host's /24 near a carpet
+- [A-4503](A-4503-apply-drops-a-network-between-replacements.md). `query apply` dropped a /16 while it gave three queries a window
+- [A-4504](A-4504-ended-flood-dropped-when-the-session-returns.md). A flood that ended while the BGP session was down is dropped when it returns
+- [A-4505](A-4505-unlisted-host-passes-with-a-carpet.md). A range with no query for hosts drops a host's prefix near a carpet
+- [A-4506](A-4506-cancelled-query-rewrites-evidence.md). Cancelling the query for /24s turned its past carpet into evidence for the /16
+- [A-4507](A-4507-host-filling-a-window-passes-with-a-carpet.md). While a host's flood filled a range's window, its /25 passed with the carpet beside it
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
 - [K-3002](K-3002-share-fires-for-a-bystander.md). An alert on a share fired for a bystander as traffic moved to a late router
 - [K-3044](K-3044-rules-without-early-notices.md). Nothing showed which rules get early notices

@@ -176,6 +176,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [A second reading of late exports and the checks of probes](second-reading-routers.md)
 - [A second reading of the token buckets](second-reading-sums.md)
 - [The documents of `0f1b7579`, against the promises](review-of-the-documents.md)
+- [Trying to break the evidence for wide routes](breaking-wide-routes.md)
 
 ## Tests that were restated or deleted
 

@@ -34,6 +34,17 @@ record Listing(Query query, Answer answer) {
       String address = requireNonNull(others.remove(destination));
       return new Target(Prefixes.parse(address).orElseThrow(), Map.copyOf(others));
     }
+
+    /** Whether the other parts that both keys have are equal. */
+    boolean mayShareTrafficWith(Target other) {
+      return others.entrySet().stream()
+          .allMatch(
+              part ->
+                  other
+                      .others
+                      .getOrDefault(part.getKey(), part.getValue())
+                      .equals(part.getValue()));
+    }
   }
 
   /** The part of the key that a route would drop. */
@@ -97,6 +108,11 @@ record Listing(Query query, Answer answer) {
     return answer.windowStartEpoch() <= other.answer.windowStartEpoch()
         && LongStream.rangeClosed(other.answer.windowStartEpoch(), other.answer.epoch())
             .allMatch(epoch -> heardIn(epoch).containsAll(other.countedIn(epoch)));
+  }
+
+  /** Whether it counts every report of its last epoch that the other does. */
+  boolean countsLastEpochAs(Listing other) {
+    return heardIn(answer.epoch()).containsAll(other.countedIn(answer.epoch()));
   }
 
   /** A switch that was left out had sampled none of the traffic, so it hides no host. */

@@ -10,8 +10,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.route.Listing.Target;
+import org.highwater.coordinator.route.SpreadFloods.Part;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
@@ -72,11 +74,16 @@ public final class RouteEvidence {
   static final String NOT_SPREAD =
       "it may be a flood on a part of it: it does not pass its threshold without its hosts and"
           + " narrower routes";
-  static final String TOO_BRIEF = "its own flood has not lasted as long as its rule asks";
+  static final String TOO_BRIEF =
+      "its own flood has not lasted as long as its rule asks, or as a narrower rule's window";
 
   /** Which revision of each query's answer a finding rests on. */
   private record Basis(
-      int revision, boolean isComplete, Map<Long, Integer> hosts, Map<Long, Integer> narrower) {}
+      int revision,
+      boolean isComplete,
+      Map<Long, Integer> hosts,
+      Map<Long, Integer> narrower,
+      Map<Long, Integer> unlike) {}
 
   /**
    * What one epoch shows.
@@ -228,9 +235,14 @@ public final class RouteEvidence {
               .filter(other -> other.getDestination().equals(rule.getDestination()))
               .map(AlertRule::getQuery)
               .collect(Collectors.toSet());
+      // The rules of a query that has ended are forgotten, and its epochs must not read
+      // differently.
+      long present = Epochs.at(state.timeMs());
       forNarrowerRoutes =
           others.stream()
-              .filter(other -> withRoutes.contains(other.number()))
+              .filter(
+                  other ->
+                      withRoutes.contains(other.number()) || other.planned().lastEpoch() <= present)
               .filter(other -> listsNarrowerPrefixes(other.newest().query()))
               .toList();
       newestEpoch = own.newestEpoch();
@@ -241,7 +253,12 @@ public final class RouteEvidence {
       }
       completeEpoch = epoch;
       oldestEpoch = Math.max(rule.getFirstEpoch(), completeEpoch - RECENT_EPOCHS + 1);
-      findings.headMap(oldestEpoch - rule.getForEpochs()).clear();
+      int longestWindow =
+          forNarrowerRoutes.stream()
+              .mapToInt(other -> other.newest().query().windowEpochs())
+              .max()
+              .orElse(0);
+      findings.headMap(oldestEpoch - Math.max(rule.getForEpochs(), longestWindow)).clear();
     }
 
     private static boolean listsHosts(Query query) {
@@ -322,7 +339,7 @@ public final class RouteEvidence {
 
     private boolean hasLasted(
         Target target, Query query, long untilEpoch, LongFunction<@Nullable Finding> findingAt) {
-      long firstEpoch = untilEpoch - rule.getForEpochs() + 1;
+      long firstEpoch = untilEpoch - epochsToLast(target, query, untilEpoch) + 1;
       for (long epoch = untilEpoch - 1; epoch >= firstEpoch; epoch--) {
         Finding finding = epoch < rule.getFirstEpoch() ? null : findingAt.apply(epoch);
         if (finding == null || !goesOn(target, query, finding.shown())) {
@@ -330,6 +347,22 @@ public final class RouteEvidence {
         }
       }
       return true;
+    }
+
+    /** A narrower rule with a longer window can claim a flood only once that has filled it. */
+    private int epochsToLast(Target target, Query query, long epoch) {
+      Prefix prefix = target.prefix();
+      return forNarrowerRoutes.stream()
+          .filter(other -> other.at(epoch).isActiveIn(epoch))
+          .map(other -> other.at(epoch).query())
+          .filter(
+              other ->
+                  other.measure().equals(query.measure()) && other.filter().equals(query.filter()))
+          .filter(
+              other ->
+                  Listing.destinationOf(other).orElseThrow().longest(prefix.v6()) > prefix.length())
+          .mapToInt(other -> other.windowEpochs() - query.windowEpochs() + 1)
+          .reduce(rule.getForEpochs(), Math::max);
     }
 
     /** A steady carpet moves between a range's lengths, so any part of its parent counts. */
@@ -358,14 +391,19 @@ public final class RouteEvidence {
       if (revision < 0) {
         return null;
       }
+      Query query = stored.at(epoch).query();
+      Predicate<Query> isAlike = other -> Listing.countsPartsOf(other, query);
+      Predicate<Query> isUnlike =
+          isAlike.negate().and(other -> other.measure().equals(query.measure()));
       Basis basis =
           own.isComplete(epoch)
               ? new Basis(
                   revision,
                   true,
-                  revisionsOf(forHosts, epoch),
-                  revisionsOf(forNarrowerRoutes, epoch))
-              : new Basis(revision, false, Map.of(), Map.of());
+                  revisionsOf(forHosts, epoch, isAlike),
+                  revisionsOf(forNarrowerRoutes, epoch, isAlike),
+                  revisionsOf(forNarrowerRoutes, epoch, isUnlike))
+              : new Basis(revision, false, Map.of(), Map.of(), Map.of());
       Finding known = findings.get(epoch);
       if (known != null && known.basis().equals(basis)) {
         return known;
@@ -389,10 +427,12 @@ public final class RouteEvidence {
       }
       List<Listing> hosts = overSameReports(wide, forHosts, basis.hosts());
       List<Listing> narrower = overSameReports(wide, forNarrowerRoutes, basis.narrower());
-      if (narrower.size() == basis.narrower().size()) {
-        shown.addAll(SpreadFloods.in(wide, hosts, narrower));
+      List<Part> countedOtherwise = floodsOfUnlikeRules(wide, basis.unlike().keySet());
+      if (narrower.size() == basis.narrower().size() && countedOtherwise != null) {
         // An answer that has yet to come may be the one that proves it.
         boolean hasAll = hosts.size() == basis.hosts().size();
+        shown.addAll(
+            SpreadFloods.in(wide, hosts, narrower, countedOtherwise, windowBefore(wide), hasAll));
         for (Target target : listed) {
           boolean v6 = target.prefix().v6();
           if (hasAll
@@ -408,12 +448,58 @@ public final class RouteEvidence {
       return new Finding(basis, shown, refuted);
     }
 
-    /** By query, of those that count parts of the rule's keys in that epoch. */
-    private Map<Long, Integer> revisionsOf(List<StoredQuery> queries, long epoch) {
-      Query wide = stored.at(epoch).query();
+    /**
+     * What narrower rules with another window, filter or key drop, by as many of their answers as
+     * cover the wide one's window. Null while one of those is awaited.
+     */
+    private @Nullable List<Part> floodsOfUnlikeRules(Listing wide, Set<Long> queries) {
+      List<Part> floods = new ArrayList<>();
+      for (StoredQuery other : forNarrowerRoutes) {
+        long epoch = wide.answer().epoch();
+        while (queries.contains(other.number())
+            && epoch >= wide.answer().windowStartEpoch()
+            && other.at(epoch).isActiveIn(epoch)) {
+          int revision = published.latestRevision(other.number(), epoch);
+          Listing part = revision < 0 ? null : listing(other, epoch, revision);
+          if (part == null || !part.countsLastEpochAs(wide)) {
+            return null;
+          }
+          floods.addAll(floodsIn(part));
+          epoch = part.answer().windowStartEpoch() - 1;
+        }
+      }
+      return floods;
+    }
+
+    /** Only a range needs it. */
+    private @Nullable Listing windowBefore(Listing wide) {
+      long epoch = wide.answer().epoch() - wide.query().windowEpochs();
+      int revision = wide.query().isRange() ? published.latestRevision(stored.number(), epoch) : -1;
+      return revision < 0 ? null : listing(stored, epoch, revision);
+    }
+
+    /** Without the answers for its hosts, any listed prefix may be a carpet. */
+    private List<Part> floodsIn(Listing listing) {
+      if (listing.answer().keys().isEmpty()) {
+        return List.of();
+      }
+      Map<Long, Integer> revisions =
+          revisionsOf(
+              forHosts,
+              listing.answer().epoch(),
+              other -> Listing.countsPartsOf(other, listing.query()));
+      List<Listing> hosts = overSameReports(listing, forHosts, revisions);
+      return hosts.isEmpty() || hosts.size() < revisions.size()
+          ? SpreadFloods.partsOf(listing)
+          : SpreadFloods.provedIn(listing, hosts);
+    }
+
+    /** By query, of those that are wanted as they are in that epoch. */
+    private Map<Long, Integer> revisionsOf(
+        List<StoredQuery> queries, long epoch, Predicate<Query> isWanted) {
       return queries.stream()
           .filter(other -> other.at(epoch).isActiveIn(epoch))
-          .filter(other -> Listing.countsPartsOf(other.at(epoch).query(), wide))
+          .filter(other -> isWanted.test(other.at(epoch).query()))
           .map(StoredQuery::number)
           .collect(
               Collectors.toMap(

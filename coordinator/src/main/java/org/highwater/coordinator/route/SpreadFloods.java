@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.highwater.coordinator.route.Listing.Target;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the listed prefixes that pass their threshold <em>without their hosts</em>: by their lower
@@ -27,7 +29,7 @@ import org.highwater.core.query.Query;
  * <p>It is wrong only if one of the answers is, so within the sum of their deltas.
  */
 final class SpreadFloods {
-  private record Part(Target target, double upper) {}
+  record Part(Target target, double upper) {}
 
   /** Some listed prefixes inside one prefix, and the fraction of its addresses that they cover. */
   private record Pool(List<Target> members, double lower, double covered) {
@@ -40,10 +42,12 @@ final class SpreadFloods {
 
   private final Listing wide;
   private final List<Part> narrowerRoutes = new ArrayList<>();
+  private final NavigableMap<Prefix, List<Part>> countedOtherwise;
   private final Set<Target> found = new HashSet<>();
 
-  private SpreadFloods(Listing wide) {
+  private SpreadFloods(Listing wide, List<Part> countedOtherwise) {
     this.wide = wide;
+    this.countedOtherwise = byAddress(countedOtherwise);
   }
 
   /**
@@ -51,22 +55,33 @@ final class SpreadFloods {
    *
    * @param hosts answers that can list single addresses; any one of them is enough
    * @param narrower the answers of other rules for routes
+   * @param countedOtherwise the floods that rules with another window, filter or key drop
+   * @param windowBefore the wide query's answer of one window earlier, if there is one
+   * @param mayPool false while an answer for hosts has yet to come
    */
-  static Set<Target> in(Listing wide, List<Listing> hosts, List<Listing> narrower) {
-    SpreadFloods floods = new SpreadFloods(wide);
+  static Set<Target> in(
+      Listing wide,
+      List<Listing> hosts,
+      List<Listing> narrower,
+      List<Part> countedOtherwise,
+      @Nullable Listing windowBefore,
+      boolean mayPool) {
+    SpreadFloods floods = new SpreadFloods(wide, countedOtherwise);
     for (Listing other : narrower) {
       List<Listing> itsHosts =
           hosts.stream().filter(one -> Listing.countsPartsOf(one.query(), other.query())).toList();
-      Set<Target> routes = in(other, itsHosts, List.of());
-      partsOf(other).stream()
-          .filter(part -> routes.contains(part.target()))
-          .forEach(floods.narrowerRoutes::add);
+      floods.narrowerRoutes.addAll(provedIn(other, itsHosts));
     }
     hosts.forEach(floods::discount);
-    if (wide.query().isRange()) {
-      floods.poolNeighbours();
+    if (wide.query().isRange() && mayPool) {
+      floods.poolNeighbours(hosts, windowBefore == null ? List.of() : partsOf(windowBefore));
     }
     return floods.found;
+  }
+
+  static List<Part> provedIn(Listing listing, List<Listing> hosts) {
+    Set<Target> routes = in(listing, hosts, List.of(), List.of(), null, true);
+    return partsOf(listing).stream().filter(part -> routes.contains(part.target())).toList();
   }
 
   /** A range lists such a prefix only if neither half passes, which bounds every host in it. */
@@ -74,24 +89,29 @@ final class SpreadFloods {
     return prefix.length() < Listing.destinationOf(wide).orElseThrow().longest(prefix.v6());
   }
 
-  private static List<Part> partsOf(Listing listing) {
+  static List<Part> partsOf(Listing listing) {
     return listing.answer().keys().stream()
         .map(key -> new Part(listing.targetOf(key), key.upper()))
         .toList();
   }
 
+  private static List<Part> hostsOf(Listing listing) {
+    return partsOf(listing).stream().filter(one -> Listing.isHost(one.target().prefix())).toList();
+  }
+
   private void discount(Listing hosts) {
     List<Part> parts = new ArrayList<>(narrowerRoutes);
-    partsOf(hosts).stream()
-        .filter(one -> Listing.isHost(one.target().prefix()))
-        .forEach(parts::add);
+    parts.addAll(hostsOf(hosts));
     NavigableMap<Prefix, List<Part>> byAddress = byAddress(parts);
     for (ListedKey key : wide.answer().keys()) {
       Target target = wide.targetOf(key);
       boolean v6 = target.prefix().v6();
       if (!Listing.isHost(target.prefix())
           && hosts.destination().longest(v6) == Listing.hostLength(v6)
-          && key.lower() - upperInside(target, byAddress) - hosts.unlistedUpper()
+          && key.lower()
+                  - upperInside(target, byAddress)
+                  - otherwiseInside(target)
+                  - hosts.unlistedUpper()
               > wide.thresholdOf(key)) {
         found.add(target);
       }
@@ -103,6 +123,20 @@ final class SpreadFloods {
     parts.forEach(
         part -> sorted.computeIfAbsent(part.target().prefix(), _ -> new ArrayList<>()).add(part));
     return sorted;
+  }
+
+  private static Stream<Part> strictlyInside(Prefix whole, NavigableMap<Prefix, List<Part>> parts) {
+    return parts.tailMap(whole, false).entrySet().stream()
+        .takeWhile(entry -> whole.covers(entry.getKey()))
+        .flatMap(entry -> entry.getValue().stream());
+  }
+
+  /** These may hold only some of a host's traffic, so they are discounted besides the hosts. */
+  private double otherwiseInside(Target whole) {
+    return strictlyInside(whole.prefix(), countedOtherwise)
+        .filter(part -> part.target().mayShareTrafficWith(whole))
+        .mapToDouble(Part::upper)
+        .sum();
   }
 
   /** The most that the parts strictly inside a key can have of it. A part of a part counts once. */
@@ -129,24 +163,51 @@ final class SpreadFloods {
    * one of them could be a single host. So neighbours pass together: their routes amount to one
    * route for a wider prefix, from which one unlisted host is taken once. Neighbours look like an
    * even carpet's prefixes: their lengths differ by at most one, and they fill at least half of
-   * every prefix on the way up. So a host's prefix does not borrow from a carpet elsewhere.
+   * every prefix on the way up. So a host's prefix does not borrow from a carpet elsewhere. Nor
+   * does one that is known to be mostly a single host.
    */
-  private void poolNeighbours() {
+  private void poolNeighbours(List<Listing> hosts, List<Part> windowBefore) {
+    NavigableMap<Prefix, List<Part>> listedHosts =
+        byAddress(hosts.stream().flatMap(one -> hostsOf(one).stream()).toList());
     NavigableMap<Prefix, List<Part>> narrower = byAddress(narrowerRoutes);
     Map<Integer, List<ListedKey>> byLengths = new TreeMap<>();
     for (ListedKey key : wide.answer().keys()) {
       Target target = wide.targetOf(key);
-      if (boundsItsOwnHosts(wide.query(), target.prefix()) && upperInside(target, narrower) == 0) {
+      if (boundsItsOwnHosts(wide.query(), target.prefix())
+          && upperInside(target, narrower) + otherwiseInside(target) == 0
+          && strictlyInside(target.prefix(), listedHosts)
+              .noneMatch(host -> host.upper() > key.lower() / 2)) {
         for (int longer : List.of(target.prefix().length(), target.prefix().length() + 1)) {
           byLengths.computeIfAbsent(longer, _ -> new ArrayList<>()).add(key);
         }
       }
     }
-    byLengths.values().forEach(this::pool);
+    // A host's flood is listed as a prefix while it enters or leaves the window. So a key that is
+    // new in this window passes only with others that are.
+    NavigableMap<Prefix, List<Part>> earlier =
+        byAddress(
+            windowBefore.stream().filter(one -> !Listing.isHost(one.target().prefix())).toList());
+    for (List<ListedKey> keys : byLengths.values()) {
+      pool(keys).stream().filter(key -> continues(key.prefix(), earlier)).forEach(found::add);
+      found.addAll(
+          pool(
+              keys.stream()
+                  .filter(key -> !continues(wide.targetOf(key).prefix(), earlier))
+                  .toList()));
+    }
   }
 
-  /** Adds the keys up towards ever wider prefixes, the longest first. */
-  private void pool(List<ListedKey> keys) {
+  private static boolean continues(Prefix prefix, NavigableMap<Prefix, List<Part>> earlier) {
+    return earlier.containsKey(prefix)
+        || earlier.containsKey(prefix.withLength(Math.max(0, prefix.length() - 1)))
+        || strictlyInside(prefix, earlier).findAny().isPresent();
+  }
+
+  /**
+   * Adds the keys up towards ever wider prefixes, the longest first, and returns those that pass.
+   */
+  private Set<Target> pool(List<ListedKey> keys) {
+    Set<Target> passing = new HashSet<>();
     NavigableMap<Prefix, Pool> pools =
         new TreeMap<>(
             Comparator.comparingInt(Prefix::length).thenComparing(WIDEST_FIRST_BY_ADDRESS));
@@ -161,7 +222,7 @@ final class SpreadFloods {
         continue;
       }
       if (pool.lower() - wide.unlistedUpper() > wide.answer().threshold()) {
-        found.addAll(pool.members());
+        passing.addAll(pool.members());
       }
       if (prefix.length() > wide.destination().shortest(prefix.v6())) {
         pools.merge(
@@ -170,5 +231,6 @@ final class SpreadFloods {
             Pool::plus);
       }
     }
+    return passing;
   }
 }

@@ -76,6 +76,7 @@ final class ModelRoutes implements AutoCloseable {
   int deathEpoch = Integer.MAX_VALUE;
   IntPredicate isOutage = epoch -> false;
   IntPredicate isMitigateDown = epoch -> false;
+  IntPredicate isSessionDown = epoch -> false;
   IntPredicate changesLeader = epoch -> false;
 
   private final Replica replica;
@@ -119,6 +120,15 @@ final class ModelRoutes implements AutoCloseable {
     AlertRule saved = replica.request(Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     assertThat(saved.getNumber()).isPositive();
     return saved;
+  }
+
+  /** Removes its rules too, since no query of this model is ever past its last revision. */
+  void cancel(PlannedQuery query) {
+    queries.set(queries.indexOf(query), replica.cancel(query.number()));
+    state.alerts().rules().stream()
+        .filter(rule -> rule.getQuery() == query.number())
+        .forEach(
+            rule -> replica.request(Command.newBuilder().setRemoveAlertRule(rule.getNumber())));
   }
 
   /** Spreads a rate evenly over a prefix, on at most 64 of its addresses. */
@@ -216,6 +226,7 @@ final class ModelRoutes implements AutoCloseable {
     }
     int revision = revisions.merge(epoch, 1, Integer::sum) - 1;
     List<PlannedQuery> shuffled = new ArrayList<>(queries);
+    shuffled.removeIf(query -> query.lastEpoch() < firstEpoch() + epoch);
     Collections.shuffle(shuffled, random);
     for (PlannedQuery query : shuffled) {
       replica.publish(answer(query, epoch, revision));
@@ -332,6 +343,9 @@ final class ModelRoutes implements AutoCloseable {
         assertThat(prefix(key).length() == 32 || alert.path("annotations").has("proved_epoch"))
             .isTrue();
         leases.put(rule.getNumber() + " " + key, new Lease(key, endMs));
+        if (isSessionDown.test(now)) {
+          report.setState(RouteReport.State.UNCONFIRMED);
+        }
         if (before == null) {
           announcements.add(new Announcement(prefix(key), rule, now));
         }

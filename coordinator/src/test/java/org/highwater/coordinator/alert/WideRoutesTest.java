@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.highwater.coordinator.alert.ModelRoutes.Announcement;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.state.message.AlertRule;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a host's flood could drop its /24, beside a real carpet on the next /24. */
 class WideRoutesTest {
@@ -209,6 +211,114 @@ class WideRoutesTest {
     assertOnlyTheCarpetIsDropped(0, 3);
     model.runThrough(4);
     assertThat(model.routes()).contains(prefix("203.0.0.0/16"));
+  }
+
+  /** The last /24s have no query for hosts, as while {@code query apply} replaces all three. */
+  @ParameterizedTest
+  @CsvSource({
+    "dst_ip/24, 1, 3, true",
+    "dst_ip/24, 1, 12, true",
+    "dst_ip/24, 3, 12, true",
+    "dst_ip/24, 12, 1, true",
+    "'dst_ip/24, src_port', 1, 1, true",
+    "dst_ip/24 WHERE proto = udp, 1, 1, false",
+    "dst_ip/24, 1, 3, false"
+  })
+  void aCarpetOnOneBlockSparesItsNetworkThoughTheirRulesCountDifferently(
+      String blocks, int blockWindow, int networkWindow, boolean blocksHaveHosts) {
+    if (blocksHaveHosts) {
+      model.query("dst_ip", 10, blockWindow);
+    }
+    model.query("dst_ip", 10, networkWindow);
+    model.rule(model.query(blocks, 20, blockWindow), 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, networkWindow), 1, LONG);
+    model.routerDelayEpochs = 2;
+    model.flood(CARPET, 160, ROUTER, 13, 20);
+    model.flood("198.18.0.0/16", 160, 0, 13, EVER);
+    model.runThrough(13 + model.routerDelayEpochs + Math.max(blockWindow, networkWindow) - 1);
+    assertThat(model.routes()).contains(prefix("198.18.0.0/16"));
+    model.runThrough(36);
+    assertThat(model.routes()).doesNotContain(prefix("203.0.0.0/16"));
+    assertThat(model.routes().contains(prefix(CARPET))).isEqualTo(blocksHaveHosts);
+  }
+
+  @Test
+  void aBriefCarpetOnAHostsBlockDoesNotHideTheHostFromALongerWindow() {
+    addPlainRules(1, 1);
+    model.query("dst_ip", 10, 12);
+    model.rule(model.query("dst_ip/16", 40, 12), 1, LONG);
+    model.flood(VICTIM, 200, 0, 0, EVER);
+    model.flood(BLOCK, 60, 0, 5, 6);
+    model.runThrough(20);
+    assertThat(model.routes()).containsExactlyInAnyOrder(prefix(VICTIM), prefix(BLOCK));
+  }
+
+  /** {@code query apply} cancels the queries that it replaces one by one. */
+  @Test
+  void cancellingTheBlocksQueryDoesNotTurnItsPastCarpetIntoEvidenceForTheNetwork() {
+    PlannedQuery hosts = model.query("dst_ip", 10, 1);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, 1);
+    model.rule(blocks, 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(CARPET, 160, 0, 0, EVER);
+    model.runThrough(2);
+    model.cancel(hosts);
+    model.runThrough(5);
+    model.cancel(blocks);
+    assertOnlyTheCarpetIsDropped(0, 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 50", "12, 50", "12, 110"})
+  void aHostsFloodThatEntersAndLeavesARangesWindowDoesNotPassWithTheCarpetBesideIt(
+      int window, int gbps) {
+    model.rule(model.query("dst_ip/16..32", 20, window), 1, LONG);
+    model.flood(CARPET, 60, 0, 0, EVER);
+    model.flood(BLOCK, 8, 0, 0, EVER);
+    model.flood(VICTIM, gbps, 0, 2 * window, 4 * window);
+    model.runThrough(window - 1);
+    assertThat(model.routes()).contains(prefix("203.0.112.0/25"), prefix("203.0.112.128/25"));
+    model.runThrough(5 * window);
+    assertThat(model.routes()).contains(prefix(VICTIM));
+    assertThat(wideRoutes()).allMatch(one -> prefix(CARPET).covers(one.prefix()));
+  }
+
+  private void assertARangeSparesAHostsBlockBesideACarpet() {
+    model.rule(model.query("dst_ip/16..32", 20, 1), 1, LONG);
+    model.flood(VICTIM, 17, 0, 0, EVER);
+    model.flood(BLOCK, 4.5, 0, 0, EVER);
+    model.flood(CARPET, 60, 0, 0, EVER);
+    model.runThrough(0);
+    assertThat(model.routes()).contains(prefix("203.0.112.0/25"), prefix("203.0.112.128/25"));
+    model.runThrough(12);
+    assertThat(wideRoutes()).allMatch(one -> prefix(CARPET).covers(one.prefix()));
+  }
+
+  @Test
+  void aRangesPrefixThatIsMostlyOneListedHostDoesNotPassWithTheCarpetBesideIt() {
+    model.query("dst_ip", 10, 1);
+    assertARangeSparesAHostsBlockBesideACarpet();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A-4505: a range alone takes an unlisted host's prefix for a piece of a carpet",
+      withExceptions = AssertionError.class)
+  void aRangesPrefixThatIsMostlyOneUnlistedHostDoesNotPassWithTheCarpetBesideIt() {
+    assertARangeSparesAHostsBlockBesideACarpet();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A-4504: a route that no peer was sent is kept, and goes out when the session returns",
+      withExceptions = AssertionError.class)
+  void aFloodThatEndedWhileTheSessionWasDownLeavesNoRouteToSend() {
+    addPlainRules(1, 1);
+    model.isSessionDown = epoch -> true;
+    model.flood(VICTIM, 80, 0, 0, 2);
+    model.runThrough(30);
+    assertThat(model.routes()).isEmpty();
   }
 
   @ParameterizedTest
