@@ -17,6 +17,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [U-3004](U-3004-a-column-of-masks-gave-single-hosts.md). A list with a column of masks was saved as single hosts
 - [U-3005](U-3005-the-second-column-became-the-label.md). The second column became the label, even beside one headed `Customer`
 - [U-3012](U-3012-a-limit-of-5g-was-read-as-bytes.md). A limit of `5G` was silently read as bytes
+- [O-4701](O-4701-a-later-column-took-the-labels.md). A later column headed `Name` silently took over a list's labels
+- [O-4702](O-4702-ranges-were-saved-as-single-hosts.md). Ranges of addresses were still saved as single hosts
+- [O-4703](O-4703-account-was-taken-for-count.md). `5G` under `Account limit` was still read as bytes
 - [O-3601](O-3601-restore-history-dropped-steps.md). `restore-history` succeeded, and dropped much of the history
 - [O-3602](O-3602-a-backup-destroyed-the-only-history.md). A backup after a restore destroyed the only copy of the series
 - [O-3603](O-3603-restore-history-ignored-a-newer-file.md). `restore-history` silently ignored a newer file

@@ -10,4 +10,4 @@
 
 **Test.** `NamesCsvTest.aFileWithTwoReadingsIsRefusedWithBoth`, beside `aFileWithOneReadingIsTaken`.
 
-**Cost.** A file whose second column was meant, beside one headed `Name`, now reads the latter. One with other columns of text needs a heading changed.
+**Cost.** A file whose second column was meant, beside one headed `Name`, read the latter, until [O-4701](O-4701-a-later-column-took-the-labels.md). One with other columns of text needs a heading changed.

@@ -43,7 +43,7 @@ final class LimitColumn {
   /** Words of a heading which say that such a number is no rate. */
   private static final Pattern COUNTED =
       Pattern.compile(
-          "(?i)bytes|packets|sources|destinations|hosts|addresses|ports|pairs|peers|count|distinct|scans");
+          "(?i)bytes|packets|sources|destinations|hosts|addresses|ports|pairs|peers|counts?|distinct|scans");
 
   private static final Pattern LEADING_DIGITS = Pattern.compile("[0-9]([0-9.,'’\\h]*[0-9])?");
   private static final Pattern ONE_MARK = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
@@ -79,6 +79,10 @@ final class LimitColumn {
               + (column + 1)
               + " needs a heading such as \"limit\", in a row above the entries");
     }
+  }
+
+  static boolean hasWord(String heading, Pattern word) {
+    return WORD_BREAK.splitAsStream(heading.replace('/', ' ')).anyMatch(word.asMatchPredicate());
   }
 
   private static String unitsIn(String words) {
@@ -166,7 +170,7 @@ final class LimitColumn {
     } else if (!unit.matches("(?i)" + UNIT)) {
       if (unit.contains("sec") || !unitsIn(unit).isEmpty()) {
         return text + " " + unit;
-      } else if (!COUNTED.matcher(headings.cell(column)).find()) {
+      } else if (!hasWord(headings.cell(column), COUNTED)) {
         throw sheet.wrong(
             row,
             ("%s may be a rate, or an amount for a query's whole window. Write its unit, as in %s %sbps,"

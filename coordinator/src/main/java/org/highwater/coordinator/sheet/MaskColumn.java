@@ -16,6 +16,11 @@ final class MaskColumn {
       Pattern.compile(
           "(?i).*(mask|wildcard).*|cidr|bits|size|(prefix.?)?len(gth)?|(to|end|last|broadcast)(.?(ip|address))?");
 
+  /** Words of a longer heading, which count only if the cells bear them out. */
+  private static final Pattern LAST_WORD = Pattern.compile("(?i)to|end(ing)?|last|stop|broadcast");
+
+  private static final Pattern LENGTH_WORD = Pattern.compile("(?i)prefix|cidr|bits|len(gth)?");
+
   /** Under these, small numbers are what the heading says. */
   private static final Pattern OTHER_HEADING =
       Pattern.compile("(?i)label|name|customer|.*(limit|threshold).*");
@@ -60,21 +65,33 @@ final class MaskColumn {
     if (HEADING.matcher(heading).matches()) {
       return filled.stream().filter(row -> EXTENT.matcher(row.cell(column)).matches()).findFirst();
     }
+    boolean mayBeLast = column == addresses + 1 || LimitColumn.hasWord(heading, LAST_WORD);
+    boolean isOfLengths = LimitColumn.hasWord(heading, LENGTH_WORD);
     boolean areExtents =
         !OTHER_HEADING.matcher(heading).matches()
             && filled.stream()
                 .allMatch(
                     row ->
                         MASK.matcher(row.cell(column)).matches()
-                            || beginsANetwork(row.cell(addresses), row.cell(column)));
+                            || isALength(row.cell(addresses), row.cell(column), isOfLengths)
+                            || (mayBeLast && endsARange(row.cell(addresses), row.cell(column))));
     return areExtents ? filled.stream().findFirst() : Optional.empty();
   }
 
-  private static boolean beginsANetwork(String address, String length) {
+  /** Unless its heading says so, a number is a length only if the address begins that network. */
+  private static boolean isALength(String address, String length, boolean isHeadedSo) {
     Prefix host = Prefixes.parse(address).orElseThrow();
     return LENGTH.matcher(length).matches()
         && Prefixes.parse(address + "/" + length)
-            .filter(network -> network.high() == host.high() && network.low() == host.low())
+            .filter(network -> isHeadedSo || network.withLength(host.length()).equals(host))
+            .isPresent();
+  }
+
+  private static boolean endsARange(String address, String last) {
+    Prefix first = Prefixes.parse(address).orElseThrow();
+    return !last.contains("/")
+        && Prefixes.parse(last)
+            .filter(end -> end.v6() == first.v6() && end.compareTo(first) >= 0)
             .isPresent();
   }
 }

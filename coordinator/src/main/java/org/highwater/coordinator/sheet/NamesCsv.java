@@ -116,8 +116,8 @@ public final class NamesCsv {
   }
 
   /**
-   * The column headed "label"; or the one headed as names are; or the only one that can be. Without
-   * headings, it is the next after the things, if those come first.
+   * The column headed "label" or "customer"; or the one headed as names are, unless another follows
+   * things that come first; or the only one that can be. Without headings, it is that next one.
    */
   private int chooseNames() {
     List<Integer> others =
@@ -134,12 +134,24 @@ public final class NamesCsv {
             .toList();
     if (filled.isEmpty()) {
       throw noName(entries.getFirst());
-    } else if (named.size() == 1 && labelled.isEmpty()) {
-      return named.getFirst();
     }
     boolean follows = thingColumn == 0 && others.getFirst() == 1;
+    if (named.size() == 1 && labelled.isEmpty()) {
+      int column = named.getFirst();
+      // Beside a tenant, "Name" may as well be the network's own.
+      boolean isContested =
+          follows
+              && filled.getFirst() < column
+              && !headings.cell(column).equalsIgnoreCase("customer");
+      if (!isContested) {
+        return column;
+      }
+    }
     List<Integer> rivals =
-        filled.stream().skip(1).filter(column -> !follows || couldHoldNames(column)).toList();
+        filled.stream()
+            .skip(1)
+            .filter(column -> !follows || named.contains(column) || couldHoldNames(column))
+            .toList();
     if (!rivals.isEmpty() || (thingColumn == 0 && !follows)) {
       throw sheet.wrong(
           "several columns could hold the names (%s); give the right one the heading \"label\""

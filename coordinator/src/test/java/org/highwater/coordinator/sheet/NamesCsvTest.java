@@ -220,6 +220,13 @@ class NamesCsvTest {
           203.0.112.0,/22,Acme                                    | the /22 in column 2
           Prefix,Status,VRF,Tenant~10.0.0.0/8,Active,,Acme        | several columns could hold the names (Status, Tenant)
           Prefix,Name,Customer~10.0.0.0/8,core,Acme               | several columns could hold the names (Name, Customer)
+          prefix,tenant,name~10.0.0.0/8,Acme,dmz                  | several columns could hold the names (tenant, name)
+          prefix,customer id,customer name~10.0.0.0/8,17,Acme     | several columns could hold the names (customer id, customer name)
+          Range Start,Range End,Customer~10.0.0.0,10.0.0.255,Acme | the 10.0.0.255 in column 2
+          first_host,customer,last_host~10.0.0.1,Acme,10.0.0.254  | the 10.0.0.254 in column 3
+          2001:db8::,2001:db8::ffff,Acme                          | the 2001:db8::ffff in column 2
+          Address,Prefix,Customer~10.0.0.1,24,Acme                | the 24 in column 2
+          prefix,customer,Account limit~10.0.0.0/8,a,5G           | line 2: 5G may be a rate, or an amount
           prefix,customer,limit~10.0.0.0/8,a,5G                   | line 2: 5G may be a rate, or an amount
           prefix,customer,Limit (in)~10.0.0.0/8,a,100M            | line 2: 100M may be a rate, or an amount
           sep=#~10.0.0.0/8#a                                      | # cannot separate cells
@@ -237,6 +244,9 @@ class NamesCsvTest {
         "Prefix,Mask,Customer~10.0.0.1/32,32,Acme",
         "host,owner,burst,notes~10.0.0.1,Acme,5,call first",
         "10.0.0.1,Acme,call first",
+        "host,name,site~10.0.0.1,Acme,fra",
+        "host,customer,gateway,End date~10.0.0.1,Acme,10.0.0.254,20270101",
+        "prefix,customer,LimitBytes~10.0.0.1,Acme,5G",
         "prefix,customer,limit (bytes)~10.0.0.1,Acme,5G"
       })
   void aFileWithOneReadingIsTaken(String lines) throws IOException {
