@@ -216,3 +216,4 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [The promises under faults](testing-0.2.0-promises-under-faults.md)
 - [The clients and connectors](testing-0.2.0-clients-and-connectors.md)
 - [The operator's tools](testing-0.2.0-operators-tools.md)
+- [A second test of the fixes to plans, lists and backups](second-test-of-saved-data.md)

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
@@ -83,7 +84,10 @@ class SeriesTest extends TwoNodes {
   private IntFunction<Object> keyOf = port -> port;
   private long diskBytes = 1L << 40;
   private long storedBytes;
-  private final Set<Long> failed = new HashSet<>();
+  private BiConsumer<Long, RuntimeException> whenARollUpFails =
+      (_, failure) -> {
+        throw failure;
+      };
   private long startMs;
 
   @BeforeEach
@@ -138,7 +142,7 @@ class SeriesTest extends TwoNodes {
         state,
         runIds::nextLong,
         new HistoryBudget(diskBytes, state, Map.of(QueryIds.number(id).orElseThrow(), storedBytes)),
-        (query, _) -> failed.add(query));
+        whenARollUpFails);
   }
 
   private Answer answer(
@@ -769,6 +773,8 @@ class SeriesTest extends TwoNodes {
   @Test
   void aSeriesThatCannotBeRolledUpHoldsUpNoOtherAndIsNamed() {
     a.backend.history().close();
+    Set<Long> failed = new HashSet<>();
+    whenARollUpFails = (query, _) -> failed.add(query);
     String broken = id;
     id = a.send(Node.ADMIN, "POST", "/v1/queries", KEPT).text("id");
     for (int i = 0; i < 60; i++) {
