@@ -799,3 +799,5 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-4402](R-4402-restart-beside-a-dead-switch-and-coordinator.md). A restart beside a long-dead switch and a dead coordinator stopped every series for ten minutes
 - [PF-4102](PF-4102-cancelled-windows-fill-the-heap.md). While epochs stayed open, cancelled windows filled the heap
 - [K-3001](K-3001-a-restart-loses-undelivered-reports.md). A switch's restart lost the reports that it had not delivered
+- [R-4401](R-4401-a-restart-looks-like-a-duplicate.md). Beside coordinators of 0.2.0, a restarted switch was taken for a duplicate
+- [R-4403](R-4403-restarted-duplicates-are-counted.md). Two processes of one switch restarted in an outage, and one's half of the traffic counted as the whole

@@ -20,6 +20,7 @@ import org.highwater.agent.uplink.EventCounters;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.message.Predecessor;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +55,12 @@ public final class ReportHandover {
     /** Empty until the switch works for one. */
     String cluster();
 
+    /** The cluster's; 0 until it is known. */
+    int wireVersion();
+
+    /** Whether another process may still run as this switch, as far as it has heard. */
+    boolean hasRival();
+
     /** Whether the send buffer has frames of that epoch. */
     boolean holds(long epoch);
 
@@ -67,6 +74,16 @@ public final class ReportHandover {
         @Override
         public String cluster() {
           return uplink.cluster();
+        }
+
+        @Override
+        public int wireVersion() {
+          return uplink.wireVersion();
+        }
+
+        @Override
+        public boolean hasRival() {
+          return uplink.hasRival();
         }
 
         @Override
@@ -162,7 +179,7 @@ public final class ReportHandover {
   /** Copies a frame of this process that has just entered the send buffer. */
   public void keep(long epoch, long incarnation, byte[] frame) {
     String cluster = outlet.cluster();
-    if (cluster.isEmpty() || epoch <= lastDoubtfulEpoch) {
+    if (cluster.isEmpty() || epoch <= lastDoubtfulEpoch || outlet.hasRival()) {
       return;
     }
     if (unwrittenBytes.get() > MOST_UNWRITTEN_BYTES) {
@@ -191,7 +208,8 @@ public final class ReportHandover {
   /** Moves inherited frames into the send buffer, and says whether it should be called soon. */
   public boolean poll() {
     String cluster = outlet.cluster();
-    if (inherited.isEmpty() || cluster.isEmpty()) {
+    // A coordinator of the first version would take the reports' author for a rival.
+    if (inherited.isEmpty() || cluster.isEmpty() || outlet.wireVersion() <= WireVersion.FIRST) {
       return false;
     }
     Name name = inherited.getFirst();

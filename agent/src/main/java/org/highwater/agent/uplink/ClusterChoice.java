@@ -19,6 +19,9 @@ final class ClusterChoice {
   /** Empty until a cluster has served the switch, or given it a plan. */
   private String cluster = "";
 
+  /** The newest that its cluster has stated. */
+  private int wireVersion;
+
   private long servedMs = Long.MIN_VALUE / 2;
   private Optional<String> other = Optional.empty();
 
@@ -31,6 +34,9 @@ final class ClusterChoice {
         cluster.isEmpty()
             || cluster.equals(sender.getCluster())
             || sender.getPredecessorsList().contains(cluster);
+    if (cluster.equals(sender.getCluster())) {
+      wireVersion = Math.max(wireVersion, sender.getWireVersion());
+    }
     if (serving && isOwn) {
       servedMs = nowMs;
     } else if (serving && !sender.getCluster().isEmpty()) {
@@ -42,6 +48,10 @@ final class ClusterChoice {
 
   String current() {
     return cluster;
+  }
+
+  int wireVersion() {
+    return wireVersion;
   }
 
   /** A plan binds the switch to its cluster, even one that has not served it yet. */
@@ -60,6 +70,7 @@ final class ClusterChoice {
     other = Optional.empty();
     if (next.isPresent()) {
       cluster = next.get();
+      wireVersion = 0;
       servedMs = nowMs;
     }
     return next;

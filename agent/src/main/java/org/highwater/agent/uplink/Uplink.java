@@ -213,6 +213,16 @@ public final class Uplink implements Connection.Listener {
     return cluster.current();
   }
 
+  /** That of its cluster; 0 until it is known. */
+  public int wireVersion() {
+    return cluster.wireVersion();
+  }
+
+  /** Whether it was last told that another process may still run as this switch. */
+  public boolean hasRival() {
+    return hasRival;
+  }
+
   public long spooledBytes() {
     return buffer.spooledBytes();
   }

@@ -18,6 +18,7 @@ import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.tls.WireVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -35,6 +36,8 @@ class ReportHandoverTest {
     final long incarnation;
     final ReportHandover handover;
     String cluster = "ours";
+    int wireVersion = WireVersion.newest();
+    boolean hasRival;
     boolean hasRoom = true;
 
     Run(long incarnation, long startEpoch) {
@@ -83,6 +86,16 @@ class ReportHandoverTest {
     @Override
     public String cluster() {
       return cluster;
+    }
+
+    @Override
+    public int wireVersion() {
+      return wireVersion;
+    }
+
+    @Override
+    public boolean hasRival() {
+      return hasRival;
     }
 
     @Override
@@ -176,6 +189,29 @@ class ReportHandoverTest {
     first.measure(11, 12).end();
 
     assertThat(new Run(2, 20).inherit().end().buffer).containsOnlyKeys(12L);
+  }
+
+  @Test
+  void aRivalIsTakenToRunOnUntilACoordinatorSaysOtherwise() {
+    Run first = new Run(1, 9);
+    first.hasRival = true;
+    first.handover.doubt(1, 10);
+    first.measure(10, 11, 12);
+    first.hasRival = false;
+    first.measure(13).end();
+
+    assertThat(new Run(2, 20).inherit().end().buffer).containsOnlyKeys(13L);
+  }
+
+  @Test
+  void inheritedReportsWaitUntilEveryCoordinatorKnowsOfPredecessors() {
+    new Run(1, 9).measure(10).end();
+    Run second = new Run(2, 11);
+
+    second.wireVersion = WireVersion.FIRST;
+    assertThat(second.inherit().buffer).isEmpty();
+    second.wireVersion = WireVersion.newest();
+    assertThat(second.inherit().end().buffer).containsOnlyKeys(10L);
   }
 
   @Test
