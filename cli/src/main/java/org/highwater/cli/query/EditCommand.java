@@ -2,7 +2,9 @@ package org.highwater.cli.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
@@ -32,6 +34,9 @@ import picocli.CommandLine.Parameters;
 final class EditCommand extends RemoteCommand {
   private static final String AUTO = "auto";
 
+  /** A parsed share does not tell whether its {@code OF total} was written. */
+  private static final Pattern OF = Pattern.compile("(?i)\\bOF\\b");
+
   @Parameters(index = "0", paramLabel = "ID", description = "The query's id or name.")
   String idOrName;
 
@@ -41,7 +46,7 @@ final class EditCommand extends RemoteCommand {
       names = "--threshold",
       paramLabel = "TEXT",
       description =
-          "As after > in a query, such as '12 Gbps' or 1%%. With auto, admission chooses.")
+          "As after > in a query, such as '12 Gbps' or 1%%. Labels' limits, AT LEAST and OF stay unless you name them. With auto, admission chooses.")
   String threshold;
 
   @Option(
@@ -90,7 +95,7 @@ final class EditCommand extends RemoteCommand {
     return 0;
   }
 
-  private ObjectNode patch(Query present, DeviceNames names) throws IOException {
+  ObjectNode patch(Query present, DeviceNames names) throws IOException {
     ObjectNode patch =
         whole.source == null && whole.file == null ? object() : patchTo(whole.read(names), present);
     if (whole.name != null) {
@@ -104,7 +109,14 @@ final class EditCommand extends RemoteCommand {
     }
     ObjectNode clauses = QueryJson.patchTo(clauses(present, names));
     if (threshold != null) {
-      patch.set("threshold", threshold.equals(AUTO) ? null : clauses.get("threshold"));
+      ObjectNode old = (ObjectNode) QueryJson.patchTo(present).get("threshold");
+      ObjectNode wanted = threshold.equals(AUTO) ? null : (ObjectNode) clauses.get("threshold");
+      if (old.has("by_label") && (wanted == null || wanted.has("share"))) {
+        throw QuerySources.malformed(
+            "that threshold would drop every limit of %s; give the whole new query to do so"
+                .formatted(old.get("by_label").asText()));
+      }
+      patch.set("threshold", wanted == null ? null : withUnnamedParts(wanted, old));
     }
     if (within != null) {
       patch.set("epsilon", within.equals(AUTO) ? null : clauses.get("epsilon"));
@@ -117,6 +129,18 @@ final class EditCommand extends RemoteCommand {
           "give the new query, or any of --threshold, --within, --delta, --where, --limit and --name");
     }
     return patch;
+  }
+
+  /** The option changes only the parts of a threshold that it names. */
+  private ObjectNode withUnnamedParts(ObjectNode wanted, ObjectNode old) {
+    if (!wanted.has("share")) {
+      Stream.of("by_label", "at_least")
+          .filter(old::has)
+          .forEach(part -> wanted.putIfAbsent(part, old.get(part)));
+    } else if (old.has("of") && !OF.matcher(threshold).find()) {
+      wanted.set("of", old.get("of"));
+    }
+    return wanted;
   }
 
   /** A query that is given without a name keeps the one that it has. */
