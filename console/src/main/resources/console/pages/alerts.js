@@ -107,7 +107,9 @@ function FiringAlert({ alert, me, queries }) {
         ${key ? html`<a class="mono" data-row href=${href(`queries/${alert.query}`, { key })}><bdi>${keyLabel(key, saved.query.key)}</bdi></a>` : alert.summary}
       </td>
       ${key && html`
-        <td class="number" title="${units.amount(alert.lower)} to ${units.amount(alert.upper)}"><b>${units.amount(alert.estimate)}</b></td>
+        ${alert.early
+          ? html`<td class="number" title="An early notice gives only a lower bound"><b>at least ${units.amount(alert.lower)}</b></td>`
+          : html`<td class="number" title="${units.amount(alert.lower)} to ${units.amount(alert.upper)}"><b>${units.amount(alert.estimate)}</b></td>`}
         <td class="number muted">${units.threshold(alert.threshold)}</td>
       `}
       <td>
@@ -122,10 +124,10 @@ function FiringAlert({ alert, me, queries }) {
   `;
 }
 
-/** The furthest above its threshold comes first, so that keys which hover there cannot bury a flood. */
+/** The furthest above its threshold comes first, so that keys which hover there cannot bury a flood. An early notice may be of any size. */
 function Firing({ alerts, me, queries }) {
   const [most, setMost] = useState(FIRING_ROWS);
-  const excess = (alert) => (alert.holding_down ? 0 : alert.key ? alert.estimate / alert.threshold : Number.MAX_VALUE);
+  const excess = (alert) => (alert.holding_down ? 0 : alert.key && !alert.early ? alert.estimate / alert.threshold : Number.MAX_VALUE);
   const [search, setSearch] = useState('');
   const tools = html`
     figures are up to a minute old

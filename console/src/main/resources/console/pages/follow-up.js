@@ -168,6 +168,7 @@ function Breakdown({ saved, recent, catchingUp, onOpen }) {
   const share = (listed) => Math.min(1, listed.estimate / total);
   const { threshold } = saved.query;
   const overdue = !catchingUp && recent.at(-1)?.epoch < dueEpoch();
+  const unknownNow = overdue ? 'overdue' : newest?.status === 'no_data' && 'no data';
   return html`
     ${answer.keys.length ? html`
       <${Table} name="breakdown" columns=${[saved.query.key.join(' · '), '', 'Share>', 'Estimate>']}>
@@ -187,8 +188,8 @@ function Breakdown({ saved, recent, catchingUp, onOpen }) {
     `}
     <footer class="row">
       <div class="badges">
-        ${overdue ? html`<${Badge} tone="bad">overdue<//>` : html`<${AnswerBadges} answer=${answer} />`}
-        ${!overdue && data !== newest && html`<${Badge} tone="warn">now ${units.amount(totalOf(newest))}<//>`}
+        ${unknownNow ? html`<${Badge} tone="bad">${unknownNow}<//>` : html`<${AnswerBadges} answer=${answer} />`}
+        ${!unknownNow && data !== newest && html`<${Badge} tone="warn">now ${units.amount(totalOf(newest))}<//>`}
       </div>
       <small class="grow">at ${epochTime(answer.epoch)}${total > 0 && `, of ${units.amount(total)}`}${answer.keys.length > ROWS && `; ${answer.keys.length - ROWS} more are listed`}</small>
     </footer>

@@ -2,7 +2,7 @@
 import { Problem, get, request } from '../../link/api.js';
 import { changedFields, differ } from '../../query-changes.js';
 
-const FIXED = ['key', 'measure', 'window_seconds', 'early'];
+const FIXED = ['key', 'measure', 'window_seconds', 'early', 'keep_days'];
 
 const explainNew = (body, signal) => request('POST', '/v1/queries/explain', { body, signal });
 
@@ -19,7 +19,7 @@ export function editOf({ id, query: opened }) {
   async function patchOf(body, signal) {
     const query = body.text ? (await explainNew(body, signal)).query : body;
     if (FIXED.some((field) => differ(query, opened, field))) {
-      const detail = 'An edit keeps the SELECT and what is summed or counted, and OVER and EARLY. Use Edit a copy to ask another question.';
+      const detail = 'An edit keeps the SELECT and what is summed or counted, and OVER, EARLY and KEEP. Use Edit a copy to ask another question.';
       throw new Problem({ status: 400, title: 'That is another query', detail });
     }
     const changed = changedFields(query, opened);

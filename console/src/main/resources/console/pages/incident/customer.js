@@ -4,7 +4,7 @@ import { clock, dateTime, duration, percent, words, zonedTime } from '../../form
 import { href } from '../../route.js';
 import { html, useRef, useState } from '../../view.js';
 import { save } from '../query/csv.js';
-import { intervalOf, peakOf, rate } from './figures.js';
+import { intervalOf, peakOf, rate, rowsByMoment } from './figures.js';
 
 const BREAKDOWNS = ['protocols', 'source_ports', 'destination_ports', 'sources', 'destinations'];
 
@@ -26,23 +26,25 @@ function Course({ series: { start, step_seconds: step, values, peak } }) {
   `;
 }
 
-const Shares = ({ name, breakdown }) => html`
-  <section>
-    <h2>${words(name)}</h2>
-    <p class="note">
-      Of ${rate(breakdown.total, breakdown.unit)} at ${timeOf(breakdown.at)}.${breakdown.missing_switches > 0 && ' A part of the network was not measured then.'}
-      ${!breakdown.rows.length && ` It was widely spread: none had over ${percent(breakdown.listed_above)}.`}
-    </p>
+function Shares({ name, breakdown }) {
+  const { shares, others } = rowsByMoment(breakdown);
+  const table = (rows, second) => html`
     <table><tbody>
-      ${breakdown.rows.map((row) => html`
-        <tr>
-          <td><bdi>${row.text}</bdi>${row.at !== breakdown.at && html` <span class="note">at ${clock(Date.parse(row.at))}</span>`}</td>
-          <td>${percent(row.share)}</td><td>${rate(row.value, row.unit)}</td><td class="note">${intervalOf(row)}</td>
-        </tr>
-      `)}
+      ${rows.map((row) => html`<tr><td><bdi>${row.text}</bdi></td><td>${second(row)}</td><td>${rate(row.value, row.unit)}</td><td class="note">${intervalOf(row)}</td></tr>`)}
     </tbody></table>
-  </section>
-`;
+  `;
+  return html`
+    <section>
+      <h2>${words(name)}</h2>
+      <p class="note">
+        Of ${rate(breakdown.total, breakdown.unit)} at ${timeOf(breakdown.at)}.${breakdown.missing_switches > 0 && ' A part of the network was not measured then.'}
+        ${!shares.length && ` It was widely spread: none had over ${percent(breakdown.listed_above)}.`}
+      </p>
+      ${table(shares, (row) => percent(row.share))}
+      ${others.length > 0 && html`<p class="note">At other moments, and no part of that total:</p>${table(others, (row) => clock(Date.parse(row.at)))}`}
+    </section>
+  `;
+}
 
 /** Only a route that was announced has dropped anything, but an unconfirmed one may have. */
 function Response({ routes, truncated }) {

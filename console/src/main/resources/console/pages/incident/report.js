@@ -5,7 +5,7 @@ import { Badge, Card, Empty, Failure, Figure, Meter, Notice, Table } from '../..
 import { href } from '../../route.js';
 import { html } from '../../view.js';
 import { CustomerReport } from './customer.js';
-import { intervalOf, peakOf, rate } from './figures.js';
+import { intervalOf, peakOf, rate, rowsByMoment } from './figures.js';
 import { SeriesPlot } from './plot.js';
 import { Mitigations, RouteBadges, RouteState } from './routes.js';
 
@@ -26,18 +26,21 @@ export const StateBadges = ({ incident }) => html`
 
 function Breakdown({ name, breakdown }) {
   const lacking = breakdown.missing_switches ? `, without ${counted(breakdown.missing_switches, 'switch', 'switches')}` : '';
+  const { shares, others } = rowsByMoment(breakdown);
   return html`
     <${Card} title=${words(name)} aside="of ${rate(breakdown.total, breakdown.unit)} at ${timeOf(breakdown.at)}${lacking}">
       <div class="budgets">
-        ${breakdown.rows.map((row) => html`
+        ${shares.map((row) => html`
           <div key=${row.text}>
             <b class="mono"><bdi>${row.text}</bdi></b>
             <b>${percent(row.share)}</b>
             <${Meter} parts=${[['info', row.share]]} />
-            <small>${rate(row.value, row.unit)} (${intervalOf(row)})${row.at !== breakdown.at && `, at ${timeOf(row.at)}`}</small>
+            <small>${rate(row.value, row.unit)} (${intervalOf(row)})</small>
           </div>
         `)}
-        ${!breakdown.rows.length && `Widely spread: none has over ${percent(breakdown.listed_above)}.`}
+        ${!shares.length && `Widely spread: none has over ${percent(breakdown.listed_above)}.`}
+        ${others.length > 0 && html`<small>At other moments, and no part of that total:</small>`}
+        ${others.map((row) => html`<small key=${row.text}><b class="mono"><bdi>${row.text}</bdi></b> ${rate(row.value, row.unit)} (${intervalOf(row)}) at ${timeOf(row.at)}</small>`)}
       </div>
     <//>
   `;

@@ -16,7 +16,7 @@ function dataOf({ points, layers }) {
   const columns = points.flatMap((point, i) => (follows(point, points[i - 1]) ? [point] : [{ epoch: point.epoch - point.span }, point]));
   const sums = (count, end) =>
     columns.map((point) => {
-      const sum = point.keys && count <= layers.length ? layers.slice(0, count).reduce((all, { key }) => all + (valueAt(point, key)[end] ?? 0), 0) : null;
+      const sum = point.keys && !point.noData && count <= layers.length ? layers.slice(0, count).reduce((all, { key }) => all + (valueAt(point, key)[end] ?? 0), 0) : null;
       return isUnbounded(sum) ? null : sum;
     });
   return [

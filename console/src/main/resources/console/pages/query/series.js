@@ -1,24 +1,42 @@
 // A kept query's series over any range of time, with each key's 95th percentile.
-import { EPOCH_MS, counted, keyLabel, keyText, unitsOf } from '../../format.js';
+import { EPOCH_MS, counted, keyLabel, keyText, scaled, unitsOf } from '../../format.js';
 import { ask, coordinator } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
 import { dueEpoch } from '../../link/live.js';
 import { Card, Empty, Failure } from '../../parts/basics.js';
 import { html, useState } from '../../view.js';
+import { FilterEdits } from '../overview/edits.js';
 import { TopPanel, TotalPanel } from '../overview/panels.js';
 import { RangeTools, fixedRange, rangeOf } from '../overview/range.js';
-import { finestStep, oldestKeptBy } from '../overview/series.js';
+import { finestStep, oldestAllowedBy, oldestKeptBy } from '../overview/series.js';
 import { save } from './csv.js';
 
 const SHOWN_KEYS = 20;
 /** Transit is billed by the 95th percentile of five-minute sums. */
 const BILLING_EPOCHS = 60;
+const HOUR_EPOCHS = 720;
 
+/** Hours flatten peaks, so they take the place of five minutes only when the reader asks. */
 function Percentiles({ saved, range }) {
-  const step = Math.max(BILLING_EPOCHS, finestStep(range.from));
+  const [acceptsHours, setAcceptsHours] = useState(false);
+  const from = Math.max(range.from + 1, oldestAllowedBy(saved));
+  const step = Math.max(BILLING_EPOCHS, finestStep(from));
+  if (step === HOUR_EPOCHS && !acceptsHours) {
+    return html`
+      <${Card} title="95th percentile"><${Empty} title="Five-minute steps are kept for 40 days">
+        <p>This range begins earlier. Its hours are kept, but they flatten peaks.</p>
+        <button onClick=${() => setAcceptsHours(true)}>Use hourly steps</button>
+      <//><//>
+    `;
+  }
+  return html`<${PercentilesOfSteps} key=${step} saved=${saved} range=${range} first=${from} step=${step} />`;
+}
+
+/** As on the command line, these are the steps that begin in the range. A range's times are the closes of its two epochs. */
+function PercentilesOfSteps({ saved, range, first, step }) {
   const seconds = (step * EPOCH_MS) / 1000;
   // On whole steps, so that a live range is read again only once a step.
-  const [from, to] = [Math.ceil(Math.max(range.from, oldestKeptBy(saved)) / step) * step, Math.floor(range.to / step) * step];
+  const [from, to] = [first, range.to + 1].map((epoch) => Math.ceil(epoch / step) * step);
   const path = (what) => `/v1/queries/${saved.id}/${what}?from_ms=${from * EPOCH_MS}&to_ms=${Math.max(from, to) * EPOCH_MS}&step_seconds=${seconds}`;
   const { data, error } = useRead(`${path('percentile')}&p=95&top=${SHOWN_KEYS}`, range.isLive ? 60_000 : undefined);
   const download = useChange();
@@ -26,19 +44,21 @@ function Percentiles({ saved, range }) {
     const fetchIt = async () => save(await (await ask(coordinator(), `${path(what)}&format=csv`, {})).blob(), `${saved.id}-${what}.csv`);
     return html`<button class="small" disabled=${download.busy} onClick=${() => download.run(fetchIt)}>${label}</button>`;
   };
-  const { amount, span } = unitsOf({ ...saved.query, window_seconds: seconds });
+  const { span } = unitsOf({ ...saved.query, window_seconds: seconds });
+  const rate = (value) => scaled(value, saved.query.measure === 'bytes' ? 'bps' : 'pps');
   return html`
     <${Card} title="95th percentile" aside=${html`${button('series', 'Series as CSV')} ${button('percentile', 'Percentiles as CSV')}`} flush>
       ${(error ?? download.error) && html`<div class="padded"><${Failure} error=${error ?? download.error} /></div>`}
+      <${FilterEdits} saved=${saved} range=${range} isForBilling />
       ${!error && (data?.keys.length ? html`
         <table class="percentiles">
           <thead><tr><th>Key</th><th class="number">At least</th><th class="number">At most</th></tr></thead>
-          <tbody>${data.keys.map(({ key, lower, upper }) => html`
-            <tr><td class="clipped"><bdi class="mono">${keyLabel(keyText(key), saved.query.key)}</bdi></td><td class="number">${amount(lower)}</td><td class="number">${amount(upper)}</td></tr>
+          <tbody>${data.keys.map(({ key, rate_lower: lower, rate_upper: upper }) => html`
+            <tr><td class="clipped"><bdi class="mono">${keyLabel(keyText(key), saved.query.key)}</bdi></td><td class="number">${rate(lower)}</td><td class="number">${rate(upper)}</td></tr>
           `)}</tbody>
         </table>
-        <small class="padded">Over ${counted(data.points, 'step')} of ${span}, with ${counted(data.gaps, 'missing report')}. The CSV has every key.</small>
-      ` : html`<${Empty} title=${data ? 'No whole step in this range' : 'Reading…'}>${data && `Each step has ${span}, and appears about a minute after its end.`}<//>`)}
+        <small class="padded">Over ${counted(data.points, 'step')} of ${span}, with ${counted(data.gaps, 'missing report')}.${data.partial_points > 0 && ` A partial step, of which there ${data.partial_points > 1 ? 'are' : 'is'} ${data.partial_points}, counts with its mean rate over the time that it covers.`} The CSV has every key.</small>
+      ` : html`<${Empty} title=${data ? 'No step begins in this range' : 'Reading…'}>${data && `Each step has ${span}, and appears about a minute after its end.`}<//>`)}
     <//>
   `;
 }

@@ -8,13 +8,18 @@ import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
 import org.highwater.core.history.Percentile;
+import org.highwater.core.history.Resolution;
 import org.highwater.core.history.SeriesRange;
 import org.highwater.core.json.SeriesJson;
 import org.highwater.core.json.SeriesTable;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The {@code percentile} command. Show each key's percentile over a kept query's steps. */
 @Command(name = "percentile", description = "Show each key's percentile over a kept query's steps.")
@@ -28,6 +33,21 @@ public final class PercentileCommand extends RangeCommand {
   @Option(names = "-p", paramLabel = "PERCENT", description = "Above 0, and at most 100.")
   BigDecimal percent = BigDecimal.valueOf(95);
 
+  @Spec CommandSpec command;
+
+  /** Hours flatten peaks, so a bill would change with the day on which it is asked for. */
+  @Override
+  Resolution stepOfAnOldRange() {
+    throw new ParameterException(
+        command.commandLine(),
+        "Five-minute steps are kept for 40 days, and this range begins earlier."
+            + " Give --step 1h for the percentile of hours, which flatten peaks.");
+  }
+
+  private static String rate(Measure.Kind measure, double perSecond) {
+    return Rates.format(measure, perSecond * (Epochs.LENGTH_MS / 1000.0));
+  }
+
   @Override
   void print(HighwaterClient client, String id, SeriesRange range, Output output) {
     JsonNode json = client.percentileJson(id, range, percent);
@@ -36,23 +56,28 @@ public final class PercentileCommand extends RangeCommand {
     if (output.isJson()) {
       output.json(json);
     } else if (!output.isForPeople()) {
-      output.csv(SeriesTable.of(found, measure, range.step().toSeconds()));
+      output.csv(SeriesTable.of(found, measure));
     } else {
-      long epochs = range.step().toMillis() / Epochs.LENGTH_MS;
       output.say(
-          "Percentile %s of %s, in which %s missing."
+          "Percentile %s of %s of %d min, in which %s missing."
               .formatted(
                   percent.toPlainString(),
                   Figures.count(found.points(), "step", "steps"),
+                  found.stepSeconds() / 60,
                   Figures.count(found.gaps(), "report is", "reports are")));
+      if (found.partialPoints() > 0) {
+        output.say(
+            Figures.count(found.partialPoints(), "step is", "steps are")
+                + " partial. A partial step counts with its mean rate over the time that it covers.");
+      }
       output.aligned(
           found.keys().stream()
               .map(
                   key ->
                       object()
                           .put("key", SeriesTable.keyText(key.key()))
-                          .put("lower", rate(measure, key.lower(), epochs))
-                          .put("upper", rate(measure, key.upper(), epochs)))
+                          .put("lower", rate(measure, key.lowerPerSecond()))
+                          .put("upper", rate(measure, key.upperPerSecond())))
               .toList(),
           COLUMNS,
           "");

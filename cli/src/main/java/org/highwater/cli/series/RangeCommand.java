@@ -50,7 +50,8 @@ abstract class RangeCommand extends RemoteCommand {
       names = "--step",
       paramLabel = "DURATION",
       converter = Durations.class,
-      description = "The length of a step: 5m, or 1h for a range that begins over 40 days ago.")
+      description =
+          "The length of a step, 5m by default. A range that begins over 40 days ago has only hours: a series then takes 1h, and a percentile must be given it.")
   Duration step;
 
   @Option(
@@ -74,17 +75,26 @@ abstract class RangeCommand extends RemoteCommand {
     Instant to = end == null ? now : Instant.ofEpochMilli(Epochs.startMs(end.after(fromEpoch)));
     Instant from =
         fromEpoch == null ? to.minus(last) : Instant.ofEpochMilli(Epochs.startMs(fromEpoch));
-    Duration fine = Duration.ofDays(Resolution.FIVE_MINUTES.daysKept(Integer.MAX_VALUE));
-    Resolution usual = from.isBefore(now.minus(fine)) ? Resolution.HOUR : Resolution.FIVE_MINUTES;
     SeriesRange range =
         new SeriesRange(
             from,
             to,
-            step == null ? Duration.ofMinutes(usual.minutes()) : step,
+            step == null ? usualStep(Duration.between(from, now)) : step,
             top != null ? top : output.isForPeople() ? TOP_FOR_PEOPLE : 0,
             key);
     print(client, QueryNames.idOf(client, name), range, output);
     return 0;
+  }
+
+  private Duration usualStep(Duration age) {
+    Duration fine = Duration.ofDays(Resolution.FIVE_MINUTES.daysKept(Integer.MAX_VALUE));
+    Resolution usual = age.compareTo(fine) > 0 ? stepOfAnOldRange() : Resolution.FIVE_MINUTES;
+    return Duration.ofMinutes(usual.minutes());
+  }
+
+  /** For a range whose five-minute steps are gone, if no step was given. */
+  Resolution stepOfAnOldRange() {
+    return Resolution.HOUR;
   }
 
   /** A sum over so many epochs, as in {@code 12.3 Gbps}. */

@@ -319,21 +319,25 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [measure, points, gaps, delta, keys]
+                required: [measure, step_seconds, points, partial_points, gaps, delta, keys]
                 properties:
                   measure: {enum: [bytes, packets]}
+                  step_seconds: {type: integer}
                   points: {type: integer}
+                  partial_points: {type: integer, description: "Points that cover only a part of their step, as a query's first and last may."}
                   gaps: {type: integer}
                   delta: {type: number, description: The points' deltas added up.}
                   keys:
                     type: array
                     items:
                       type: object
-                      required: [key, lower, upper]
+                      required: [key, lower, upper, rate_lower, rate_upper]
                       properties:
                         key: {type: array, items: {type: [string, integer]}}
                         lower: {type: number}
                         upper: {type: number}
+                        rate_lower: {type: number, description: "With rate_upper, the same percentile of the points' mean rates, in bits or packets a second. Each mean is over the epochs that its point covers."}
+                        rate_upper: {type: number}
         default: {$ref: "#/components/responses/Problem"}
   /v1/answers/stream:
     get:

@@ -40,6 +40,8 @@ import org.highwater.core.history.HistoryCost;
 import org.highwater.core.history.Point;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.json.SeriesJson;
+import org.highwater.core.json.SeriesTable;
+import org.highwater.core.query.Measure;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.history.HistoryState;
@@ -291,6 +293,21 @@ class SeriesTest extends TwoNodes {
     assertThat(series(a, 60, "&key=1&format=csv").raw().body().lines().toList())
         .contains(
             "2027-01-15T08:01:00Z,1800000060000,12,12,120,1,12000,12000,12000,1600,1600,1600");
+  }
+
+  @Test
+  void aPercentileOfRatesDoesNotTakeAPartialStepForAWholeOne() {
+    play(a, 130);
+    List<Point> points = points(a, 300);
+    assertThat(points.getFirst().epochs()).isLessThan(60);
+    JsonNode json = b.get("/v1/queries/" + id + "/percentile" + range(300) + "&p=1&key=1").json();
+    assertThat(json.path("partial_points").asInt()).isOne();
+    assertThat(json.at("/keys/0/lower").asLong()).isEqualTo(1_000L * points.getFirst().epochs());
+    assertThat(json.at("/keys/0/rate_lower").asDouble()).isEqualTo(1_600);
+    assertThat(json.at("/keys/0/rate_upper").asDouble())
+        .isEqualTo(8 * json.at("/keys/0/upper").asDouble() / (5 * points.getFirst().epochs()));
+    List<List<Object>> table = SeriesTable.of(SeriesJson.parsePercentile(json), Measure.Kind.BYTES);
+    assertThat(table.getLast().get(table.getFirst().indexOf("rate_lower"))).isEqualTo("1600");
   }
 
   @ParameterizedTest

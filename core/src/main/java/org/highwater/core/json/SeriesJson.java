@@ -50,7 +50,9 @@ public final class SeriesJson {
       throws IOException {
     json.writeStartObject();
     json.writeStringField("measure", measure.name().toLowerCase(Locale.ROOT));
+    json.writeNumberField("step_seconds", percentile.stepSeconds());
     json.writeNumberField("points", percentile.points());
+    json.writeNumberField("partial_points", percentile.partialPoints());
     json.writeNumberField("gaps", percentile.gaps());
     json.writeNumberField("delta", percentile.delta());
     json.writeArrayFieldStart("keys");
@@ -59,10 +61,21 @@ public final class SeriesJson {
       AnswerJson.writeKeyParts(json, key.key());
       AnswerJson.writeNumber(json, "lower", key.lower());
       AnswerJson.writeNumber(json, "upper", key.upper());
+      json.writeNumberField("rate_lower", rate(key.lowerPerSecond(), measure));
+      json.writeNumberField("rate_upper", rate(key.upperPerSecond(), measure));
       json.writeEndObject();
     }
     json.writeEndArray();
     json.writeEndObject();
+  }
+
+  /** In bits or packets a second. */
+  static double rate(double perSecond, Measure.Kind measure) {
+    return Math.min(Double.MAX_VALUE, perSecond * rateUnitsIn(measure));
+  }
+
+  private static int rateUnitsIn(Measure.Kind measure) {
+    return measure == Measure.Kind.BYTES ? Byte.SIZE : 1;
   }
 
   /** The measure that a series or a percentile is in. */
@@ -95,8 +108,11 @@ public final class SeriesJson {
   }
 
   public static Percentile parsePercentile(JsonNode json) {
+    int units = rateUnitsIn(measureOf(json));
     return new Percentile(
+        json.required("step_seconds").asLong(),
         json.required("points").asInt(),
+        json.required("partial_points").asInt(),
         json.required("gaps").asLong(),
         json.required("delta").asDouble(),
         json.required("keys")
@@ -106,7 +122,9 @@ public final class SeriesJson {
                     new Percentile.Key(
                         partsOf(key),
                         key.required("lower").asDouble(),
-                        key.required("upper").asDouble()))
+                        key.required("upper").asDouble(),
+                        key.required("rate_lower").asDouble() / units,
+                        key.required("rate_upper").asDouble() / units))
             .toList());
   }
 

@@ -54,20 +54,22 @@ public final class SeriesTable {
   }
 
   /** A row for each key. */
-  public static List<List<Object>> of(
-      Percentile percentile, Measure.Kind measure, long stepSeconds) {
+  public static List<List<Object>> of(Percentile percentile, Measure.Kind measure) {
     List<List<Object>> rows = new ArrayList<>();
-    rows.add(headings("key,lower,upper,rate_lower,rate_upper,points,gaps"));
+    rows.add(
+        headings("key,lower,upper,rate_lower,rate_upper,points,gaps,partial_points,step_seconds"));
     for (Percentile.Key key : percentile.keys()) {
       rows.add(
           List.of(
               cell(key.key()),
               plain(key.lower()),
               plain(key.upper()),
-              rate(key.lower(), measure, (double) stepSeconds, RoundingMode.FLOOR),
-              rate(key.upper(), measure, (double) stepSeconds, RoundingMode.CEILING),
+              rounded(SeriesJson.rate(key.lowerPerSecond(), measure), RoundingMode.FLOOR),
+              rounded(SeriesJson.rate(key.upperPerSecond(), measure), RoundingMode.CEILING),
               percentile.points(),
-              percentile.gaps()));
+              percentile.gaps(),
+              percentile.partialPoints(),
+              percentile.stepSeconds()));
     }
     return rows;
   }
@@ -100,6 +102,10 @@ public final class SeriesTable {
 
   private static String plain(double whole) {
     return new BigDecimal(whole).toPlainString();
+  }
+
+  private static String rounded(double rate, RoundingMode mode) {
+    return BigDecimal.valueOf(rate).setScale(2, mode).stripTrailingZeros().toPlainString();
   }
 
   private static String rate(double sum, Measure.Kind measure, double seconds, RoundingMode mode) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.highwater.core.answer.StoredKey;
-import org.highwater.core.history.Percentile;
 
 /**
  * For each key, the kth smallest of its lower ends and of its upper ends in n points. A point that
@@ -27,6 +26,9 @@ final class KeyPercentiles {
   private final long mostKeys;
   private final Map<String, Ends> byText = new LinkedHashMap<>();
   private final List<Part> parts = new ArrayList<>();
+
+  /** A key, as an answer shows it, with its kth smallest ends. */
+  record Interval(List<Object> key, double lower, double upper) {}
 
   private final class Ends {
     final int index = byText.size();
@@ -65,7 +67,7 @@ final class KeyPercentiles {
   }
 
   /** Those with the highest upper ends first. Call it once all n points are given. */
-  synchronized List<Percentile.Key> keys(int top) {
+  synchronized List<Interval> keys(int top) {
     parts.forEach(Part::finish);
     return byText.entrySet().stream()
         .sorted(
@@ -75,7 +77,7 @@ final class KeyPercentiles {
         .limit(top)
         .map(
             key ->
-                new Percentile.Key(
+                new Interval(
                     StoredKey.read(key.getKey()),
                     key.getValue().lower.value(),
                     key.getValue().upper.value()))

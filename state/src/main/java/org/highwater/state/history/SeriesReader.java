@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
@@ -13,12 +15,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.core.answer.StoredKey;
 import org.highwater.core.history.Percentile;
 import org.highwater.core.history.Point;
 import org.highwater.core.history.Resolution;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.message.SeriesRun;
 import org.highwater.state.message.StepId;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +89,7 @@ public final class SeriesReader {
   private final StepFiles files;
   private final List<Step> steps = new ArrayList<>();
   private final int threads;
+  private final long stepSeconds;
   private List<Double> omittedUppers = List.of();
 
   /**
@@ -110,6 +115,7 @@ public final class SeriesReader {
       int threads) {
     this.files = files;
     this.threads = threads;
+    stepSeconds = stepMinutes * 60;
     SortedSet<Long> starts = new TreeSet<>();
     for (SeriesRun run : series.runs()) {
       long first =
@@ -165,9 +171,40 @@ public final class SeriesReader {
    * If every sum lies in its interval, the kth smallest lies between the kth smallest lower end and
    * the kth smallest upper end. Either can be reached, so no narrower interval is true.
    *
+   * <p>Partial points put the rates in another order than the sums. The range is then read a second
+   * time, so that the memory stays that of one reading.
+   *
    * @param percent above 0, and at most 100
    */
   public Percentile percentile(BigDecimal percent, Selection selection) throws IOException {
+    Ranking sums = rank(percent, selection, false);
+    Map<List<Object>, KeyPercentiles.Interval> rates = new HashMap<>();
+    if (sums.partialPoints() > 0) {
+      rank(percent, new Selection(Integer.MAX_VALUE, selection.key()), true)
+          .keys()
+          .forEach(rate -> rates.put(rate.key(), rate));
+    }
+    List<Percentile.Key> keys = new ArrayList<>();
+    for (KeyPercentiles.Interval sum : sums.keys()) {
+      KeyPercentiles.Interval rate = rates.get(sum.key());
+      keys.add(
+          new Percentile.Key(
+              sum.key(),
+              sum.lower(),
+              sum.upper(),
+              rate == null ? sum.lower() / stepSeconds : rate.lower(),
+              rate == null ? sum.upper() / stepSeconds : rate.upper()));
+    }
+    return new Percentile(
+        stepSeconds, steps.size(), sums.partialPoints(), sums.gaps(), sums.delta(), keys);
+  }
+
+  private record Ranking(
+      int partialPoints, long gaps, double delta, List<KeyPercentiles.Interval> keys) {}
+
+  /** Ranks the points' sums, or else their means for a second. */
+  private Ranking rank(BigDecimal percent, Selection selection, boolean isOfRates)
+      throws IOException {
     int count = steps.size();
     int rank =
         percent
@@ -183,6 +220,7 @@ public final class SeriesReader {
                 MAX_KEPT_VALUES / Math.max(1, OrderStatistic.kept(rank, count))));
     KeyPercentiles ends = new KeyPercentiles(rank, count, mostKeys);
     long[] gaps = new long[count];
+    int[] epochs = new int[count];
     double[] deltas = new double[count];
     List<Object> key = selection.key();
     inParts(
@@ -192,35 +230,46 @@ public final class SeriesReader {
           for (int at = from; at < to; at++) {
             if (key == null) {
               cursor.read(steps.get(at).stored());
-              addAllKeys(cursor, part);
+              addAllKeys(cursor, divisor(cursor.sum, isOfRates), part);
             } else {
               cursor.readForgetting(steps.get(at).stored());
-              addOneKey(cursor.keys().numberOf(key), cursor.sum, part);
+              addOneKey(
+                  cursor.keys().numberOf(key), cursor.sum, divisor(cursor.sum, isOfRates), part);
             }
+            epochs[at] = cursor.sum.epochs;
             gaps[at] = cursor.sum.gaps;
             deltas[at] = cursor.sum.delta;
           }
         });
-    return new Percentile(
-        count,
+    return new Ranking(
+        (int) IntStream.of(epochs).filter(covered -> secondsOf(covered) < stepSeconds).count(),
         LongStream.of(gaps).sum(),
         Math.min(1, DoubleStream.of(deltas).reduce(0, Double::sum)),
         ends.keys(selection.top()));
   }
 
+  private static double divisor(PointSum sum, boolean isOfRates) {
+    return isOfRates ? secondsOf(Math.max(1, sum.epochs)) : 1;
+  }
+
+  private static double secondsOf(int epochs) {
+    return epochs * (Epochs.LENGTH_MS / 1000.0);
+  }
+
   /** Every key that the codec has numbered was listed by some point. */
-  private static void addAllKeys(StepCursor cursor, KeyPercentiles.Part part) {
+  private static void addAllKeys(StepCursor cursor, double divisor, KeyPercentiles.Part part) {
     PointSum sum = cursor.sum;
-    part.point(sum.unlistedUpper(), cursor.keys().keyCount());
+    part.point(sum.unlistedUpper() / divisor, cursor.keys().keyCount());
     for (int number : sum.listed()) {
-      part.list(number, sum.lower(number), sum.upper(number));
+      part.list(number, sum.lower(number) / divisor, sum.upper(number) / divisor);
     }
   }
 
-  private static void addOneKey(int number, PointSum sum, KeyPercentiles.Part part) {
-    part.point(sum.unlistedUpper(), sum.lists(number) ? 1 : part.keys());
+  private static void addOneKey(
+      int number, PointSum sum, double divisor, KeyPercentiles.Part part) {
+    part.point(sum.unlistedUpper() / divisor, sum.lists(number) ? 1 : part.keys());
     if (sum.lists(number)) {
-      part.list(0, sum.lower(number), sum.upper(number));
+      part.list(0, sum.lower(number) / divisor, sum.upper(number) / divisor);
     }
   }
 

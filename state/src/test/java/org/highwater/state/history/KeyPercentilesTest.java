@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.highwater.core.answer.StoredKey;
-import org.highwater.core.history.Percentile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +34,7 @@ class KeyPercentilesTest {
             IntStream.range(0, KEYS)
                 .mapToObj(
                     key ->
-                        new Percentile.Key(
+                        new KeyPercentiles.Interval(
                             List.of(key), ranked(lowers[key], rank), ranked(uppers[key], rank)))
                 .toList());
   }

@@ -18,13 +18,13 @@ import org.highwater.core.json.SeriesTable;
 import org.highwater.core.query.Query;
 
 /** Writes a series or a percentile as JSON, or as CSV. */
-record SeriesFormat(boolean isCsv, Query shape, long stepSeconds) {
-  static SeriesFormat askedIn(Call call, Query shape, long stepSeconds) {
+record SeriesFormat(boolean isCsv, Query shape) {
+  static SeriesFormat askedIn(Call call, Query shape) {
     String format = Optional.ofNullable(call.parameters().get("format")).orElse("json");
     if (!format.matches("json|csv")) {
       throw Problem.malformed("format", "must be json or csv");
     }
-    return new SeriesFormat(format.equals("csv"), shape, stepSeconds);
+    return new SeriesFormat(format.equals("csv"), shape);
   }
 
   Reply reply(List<Point> points, List<Double> omittedUppers) throws IOException {
@@ -37,7 +37,7 @@ record SeriesFormat(boolean isCsv, Query shape, long stepSeconds) {
 
   Reply reply(Percentile percentile) throws IOException {
     return isCsv
-        ? csv(SeriesTable.of(percentile, shape.measure().kind(), stepSeconds))
+        ? csv(SeriesTable.of(percentile, shape.measure().kind()))
         : Reply.json(
             Json.written(json -> SeriesJson.write(json, percentile, shape.measure().kind())));
   }

@@ -106,7 +106,7 @@ public final class SeriesReads {
     requireKept(series, fromMs, stepMinutes);
     Query shape = series.shape();
     SeriesReader.Selection selection = selection(call, shape);
-    SeriesFormat format = SeriesFormat.askedIn(call, shape, stepSeconds);
+    SeriesFormat format = SeriesFormat.askedIn(call, shape);
     return new Continued(
         Work.SERIES,
         () -> {
