@@ -245,6 +245,17 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [U-3001](U-3001-apply-hid-unknown-labels.md). `query apply` hid that a query's filter matches nothing
 - [U-3002](U-3002-replacing-a-kept-query-shortened-the-bill.md). Replacing a kept query silently shortened the bill
 - [U-3003](U-3003-prune-cancelled-the-overview.md). `--prune` cancelled the overview
+- [U-3007](U-3007-a-partial-step-counted-as-whole.md). A percentile took a partial step for a whole one
+- [U-3008](U-3008-a-late-bill-used-hours.md). A late bill silently used hourly steps
+- [C-3003](C-3003-a-range-lost-its-last-step.md). The console's percentile lost the last step of a range
+- [C-3002](C-3002-an-edit-dropped-keep.md). The console's Edit silently dropped `KEEP`
+- [C-3004](C-3004-old-traffic-shown-as-live.md). The overview showed old traffic as live when no switch reported
+- [C-3005](C-3005-long-ranges-were-stale.md). On long ranges, live figures were minutes old, and a mean was one sample
+- [C-3006](C-3006-a-live-panel-jumped-back.md). A live top panel jumped back in time
+- [C-3007](C-3007-a-lower-bound-shown-as-the-rate.md). Alerts showed an early notice's lower bound as the rate
+- [C-3009](C-3009-a-series-hid-its-edits.md). A series did not show that its filter was edited
+- [C-3010](C-3010-moments-under-one-total.md). A customer's report mixed moments under one total
+- [C-4209](C-4209-an-edit-dropped-labels-limits.md). `query edit --threshold` dropped every customer's limit, or `OF matched`
 - [U-3006](U-3006-a-deleted-threshold-changed-nothing.md). Deleting a threshold from a file changed nothing
 - [A-2](A-2-cancelled-queries-fill-the-heap.md). One operator's cancelled queries filled every coordinator's heap
 - [A-3](A-3-cost-of-nan-disables-admission.md). One query with tiny figures switched admission off for everyone
