@@ -55,7 +55,7 @@ public final class Backfill {
   private Map<Long, BitSet> asked = Map.of();
 
   private long firstPresent = Long.MIN_VALUE;
-  private long pullsBelow = Long.MAX_VALUE;
+  private long pullsBelow;
 
   public Backfill(ReportStore store, EpochWatermark watermark, OwedReports owed) {
     this.store = store;
@@ -72,7 +72,7 @@ public final class Backfill {
   public BitSet refresh(BitSet enrolled, long currentEpoch, long epochBytes) {
     firstPresent = currentEpoch - 1;
     boolean pullsAll = pull(enrolled, store.backfillBytes() / (epochBytes + ChunkPool.CHUNK_BYTES));
-    pullsBelow = pullsAll ? Long.MAX_VALUE : Collections.max(pulled) + 1;
+    pullsBelow = pullsAll ? 0 : Collections.max(pulled) + 1;
     Map<Long, BitSet> before = asked;
     BitSet askedAnew = new BitSet();
     asked = new HashMap<>();
@@ -94,7 +94,7 @@ public final class Backfill {
     return askedAnew;
   }
 
-  /** It pulls every needed epoch before this one. */
+  /** It pulls every needed epoch before this one; 0 if it has room for all. */
   public long pullsBelow() {
     return pullsBelow;
   }

@@ -101,7 +101,9 @@ public final class OwedReports {
       BitSet switches = SwitchSets.read(group.getSwitches());
       named.or(switches);
       stated.add(new Debt(home, switches, group.getFirstUndelivered(), group.getFirstUnanswered()));
-      stated.getLast().pullsBelow = statement.getPullsBelow();
+      if (statement.getPullsBelow() > 0) {
+        stated.getLast().pullsBelow = statement.getPullsBelow();
+      }
     }
     for (Debt debt : debts) {
       debt.isSuperseded |= debt.home.equals(home);

@@ -55,6 +55,7 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -581,6 +582,10 @@ public final class ReportNode {
     long start = watermark.windowStart();
     locations.forgetBefore(start);
     claimedEpoch = Math.min(ingest.firstEpochKeptBack(start), scheduler.firstOwedRevision(catalog));
+    if (log.wireVersion() == WireVersion.FIRST) {
+      // A leader of that version reads no debts, and knows only of the claims in heartbeats.
+      claimedEpoch = Math.min(claimedEpoch, owed.firstOwed(start));
+    }
     unfinished.claim(claimedEpoch);
     unfinished.claim(owed.firstOwed(start));
     // An overdue epoch's first answers may yet turn out to lack a report that is held.

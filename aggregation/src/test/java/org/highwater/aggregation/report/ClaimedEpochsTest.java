@@ -6,7 +6,9 @@ import static org.highwater.aggregation.report.FuzzTargets.EPOCH;
 import java.util.List;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.message.PeerMessage;
 import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.WireVersion;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,27 @@ class ClaimedEpochsTest {
 
     run(Epochs.REVISION_MS + 1_000, 0);
     assertFinished();
+  }
+
+  @Test
+  void aLeaderOfTheEarlierWireVersionIsToldOfABacklogInTheFieldThatItReads() {
+    cluster.wireVersion = WireVersion.FIRST;
+    cluster.betweenNodes = ClaimedEpochsTest::withoutDebts;
+
+    run(240_000, EPOCH);
+
+    assertOpenAt("a", "b");
+  }
+
+  private static byte[] withoutDebts(byte[] message) {
+    if (Messages.isFrame(message)) {
+      return message;
+    }
+    PeerMessage.Builder parsed = Messages.parseControl(message, PeerMessage.parser()).toBuilder();
+    return parsed.hasHeartbeat()
+        ? Messages.control(
+            parsed.setHeartbeat(parsed.getHeartbeat().toBuilder().clearDebts()).build())
+        : message;
   }
 
   @Test

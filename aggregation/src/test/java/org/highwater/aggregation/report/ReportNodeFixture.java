@@ -79,6 +79,7 @@ final class ReportNodeFixture implements AnswerLog {
   int proposedAnswers;
 
   long finalizedBelowEpoch;
+  int wireVersion;
   boolean caughtUp = true;
   String id = "";
   int installedSwitches;
@@ -304,6 +305,11 @@ final class ReportNodeFixture implements AnswerLog {
   @Override
   public String cluster() {
     return id;
+  }
+
+  @Override
+  public int wireVersion() {
+    return wireVersion;
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.highwater.lab.simulation.cluster.UnhealthyFleet.Lag;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Backlogs beside a dead switch, a lagging one and a small pool. Each case has only as much of that
@@ -137,6 +138,14 @@ class UnhealthyFleetTest {
   void aSwitchLosesNothingInACutOfUpToNinetySeconds() {
     assertNothingIsLost(WHOLE, run -> run.then(CUT_SWITCH, ANY, 60_000));
     assertNothingIsLost(WHOLE, run -> run.then(CUT_SWITCH, ANY, 90_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-3015: a cut of over 90 s loses all but its last 40 s",
+      withExceptions = AssertionError.class)
+  void aSwitchLosesNothingInACutOfFiveMinutes() {
+    assertNothingIsLost(WHOLE, run -> run.then(CUT_SWITCH, ANY, 300_000));
   }
 
   @Test
