@@ -52,10 +52,13 @@ Reading the merge showed one more loss. A revision whose participant had meanwhi
 | `OutagesTest.aDeadSwitchKeepsNoEpochOpenBeyondItsTime` | its last epoch is finished after 39 to 47 s | after 99 to 107 s, and later epochs after 39 to 47 s |
 | `LateExportsTest` | a switch that is 72 s behind and states no wait is lost | it is in every revision, and one that is 200 s behind holds nothing |
 | `UnhealthyFleetTest`, a busy switch's cut | 80% of the uplink, finished within 828 s, which its uplink cannot do | 72% within that time, and 80% within 2,610 s |
-| the same, a long cut | 60 and 300 s | 60 and 90 s |
+| the same, a long cut | 60 and 300 s, marked | 60 and 90 s, and 300 s still marked |
+| `UplinkTest`, a home that had no room | asks again for an open epoch's frames | asks once the epoch is sealed |
 | `BacklogsEnd` | a live switch is owed while most voters' clocks are wrong | it is not, since it then seals no report |
 
 One more test failed for a reason that was there before. Seed 28 of `FAR_SITES` loses the leader 1.5 s after a close, which is [K-16](bugs/K-16-time-budgets-exceeded.md). With the new messages the election ended 225 ms sooner, and the last resort overtook the whole answers by 23 ms. Two more turns for a merge in its last steps changed nothing, since it had them already. The leader now also waits for the trip that its own proposal does not need. That wins this race, and does not fix K-16: seed 268 failed before and after the backlog's changes.
+
+Seed 6 of `FULL_LINKS` failed once too, while statements carried eleven more bytes for "no limit". A report that its home had taken out of the view was sent again, and revised 11.2 s after it first came, which is [K-17](bugs/K-17-eased-tests.md). Without those bytes the seed runs as it did before. So both seeds pass narrowly, and any change to the messages may bring those two bugs out again.
 
 ## What it costs
 

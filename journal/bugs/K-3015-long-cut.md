@@ -1,6 +1,6 @@
 # K-3015. A cut of over 40 s lost all but its last 40 s
 
-**Fixed.** Found by a model that read the project's record and had not written it. The docs had called it a limit.
+**Fixed for cuts of up to 90 s.** Found by a model that read the project's record and had not written it. The docs had called it a limit.
 
 ## How it showed
 
@@ -16,4 +16,4 @@ It has one for 90 s ([the design](../owed-reports.md)). With the revision's 10 s
 
 ## Test
 
-`UnhealthyFleetTest.aSwitchLosesNothingInACutOfUpToNinetySeconds`, and `OutagesTest.aDeadSwitchKeepsNoEpochOpenBeyondItsTime`.
+`UnhealthyFleetTest.aSwitchLosesNothingInACutOfUpToNinetySeconds`, and `OutagesTest.aDeadSwitchKeepsNoEpochOpenBeyondItsTime`. `aSwitchLosesNothingInACutOfFiveMinutes` is marked.

@@ -18,4 +18,4 @@ None has been tried. The tester proposed to save the users' new reservations wit
 
 ## Test
 
-`GrowingListTest.aQueryHasAsMuchMemoryAfterItsListGrowsAsIfItHadComeThen` is marked as expected to fail.
+None. A marked test compared two queries' reservations, and was withdrawn: it passed by chance in 2 of 8 runs, in which a query was priced at 15 MB, probably as on an idle network.

@@ -1,6 +1,6 @@
 # R-4404. In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home
 
-**Open.** Found by a model that tested the fixes of backlogs and had not written them, on real processes.
+**Fixed.** Found by a model that tested the fixes of backlogs and had not written them, on real processes.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ A new home tells of its switches' backlogs only in `PeerHeartbeat.debts`, which 
 
 ## Fix
 
-None has been tried. The tester proposed that, while the cluster's wire version is 9, a home put its own switches' first undelivered epoch into `first_needed_epoch`.
+While the cluster's wire version is 9, each upgraded coordinator also puts the first epoch that any switch owes into `first_needed_epoch`.
 
 ## Test
 
-None. It needs a coordinator of the old release.
+`ClaimedEpochsTest.aLeaderOfTheEarlierWireVersionIsToldOfABacklogInTheFieldThatItReads`, which removes the debts from every heartbeat.
