@@ -812,4 +812,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3001](K-3001-a-restart-loses-undelivered-reports.md). A switch's restart lost the reports that it had not delivered
 - [R-4401](R-4401-a-restart-looks-like-a-duplicate.md). Beside coordinators of 0.2.0, a restarted switch was taken for a duplicate
 - [R-4403](R-4403-restarted-duplicates-are-counted.md). Two processes of one switch restarted in an outage, and one's half of the traffic counted as the whole
-- [R-4404](R-4404-an-old-leader-finishes-owed-epochs.md). In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home (open)
+- [R-4404](R-4404-an-old-leader-finishes-owed-epochs.md). In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home
