@@ -69,6 +69,7 @@ Seed 6 of `FULL_LINKS` failed once too, while statements carried eleven more byt
 
 ## What is not done
 
+- **At full size it is too slow,** and [one run](runs/an-unhealthy-kestrel.md) still lost reports.
 - **An open epoch is not cheap yet.** It is held as raw frames, or not at all. So first answers still wait for copies, and `RevisionSafeguards` stays. Panes and reports on disk have not been tried.
 - **Admission does not price the pool.** The present may take all of it, and nothing checks that this is enough.
 - `aggregation` is about 500 lines longer, since it had no notion of pulling or of an order of eviction.

@@ -807,6 +807,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-3702](L-3702-outage-outlasts-the-retention.md). An outage that was longer than the retention lost waiting reports
 - [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s
 - [PF-4101](PF-4101-dead-switch-beside-a-dead-coordinator.md). A switch that died while a coordinator was down stopped every series for ten minutes
+- [V-3001](V-3001-backlog-at-full-size.md). At full size, a backlog is worked off too slowly, and can lose reports (open)
+- [V-3003](V-3003-revisions-degraded-by-dropped-reports.md). Coordinators drop reports that a revision needs (open)
+- [V-3004](V-3004-slow-return-after-a-power-cut.md). After all coordinators restart, a large fleet's answers are late and lack switches (open)
 - [R-4402](R-4402-restart-beside-a-dead-switch-and-coordinator.md). A restart beside a long-dead switch and a dead coordinator stopped every series for ten minutes
 - [PF-4102](PF-4102-cancelled-windows-fill-the-heap.md). While epochs stayed open, cancelled windows filled the heap
 - [K-3001](K-3001-a-restart-loses-undelivered-reports.md). A switch's restart lost the reports that it had not delivered
