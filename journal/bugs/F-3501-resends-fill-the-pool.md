@@ -16,4 +16,4 @@ A late frame is sent only if its home asks for it, and opens no epoch otherwise.
 
 ## Test
 
-`ReportStoreTest.aFrameOfAPastEpochThatNobodyAskedForDoesNotOpenIt`, `itEvictsAllThatThePresentIsShortOfAtOnceButAPulledEpochOnlyForTheLastEighth`, and `SendBufferTest.aLateReportWaitsUntilItIsAskedForAndIsOwedMeanwhile`. The simulation did not show the collapse, even before the fix; the tester's case on real processes did. After the fix it passed once, and failed once on a machine whose cores were all busy (load 98), without the pool filling.
+`ReportStoreTest.aFrameOfAPastEpochThatNobodyAskedForDoesNotOpenIt`, `itEvictsAllThatThePresentIsShortOfAtOnceButAPulledEpochOnlyForTheLastEighth`, and `SendBufferTest.aLateReportWaitsUntilItIsAskedForAndIsOwedMeanwhile`. The simulation did not show the collapse, even before the fix; the tester's case on real processes did. After the fix it passed twice, and failed once on a machine whose cores were all busy (load 98), without the pool filling.
