@@ -60,6 +60,8 @@ One more test failed for a reason that was there before. Seed 28 of `FAR_SITES` 
 
 Seed 6 of `FULL_LINKS` failed once too, while statements carried eleven more bytes for "no limit". A report that its home had taken out of the view was sent again, and revised 11.2 s after it first came, which is [K-17](bugs/K-17-eased-tests.md). Without those bytes the seed runs as it did before. So both seeds pass narrowly, and any change to the messages may bring those two bugs out again.
 
+On `fa86be99`, the testers' 13 cases for these bugs ran once more on real processes, five and then seven at a time on 32 otherwise idle cores, and all passed. Their healthy controls were not run. The full suite passed on that commit too: 5,888 tests, with 82 skipped.
+
 ## What it costs
 
 - When a switch dies, its last epochs and all later ones stay open for about 105 s, where they took 45. Series' points wait as long, once. Later epochs are open for 40 s, as before.
