@@ -17,14 +17,12 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.kept.EarlierLayout;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.OwedRevision.Reports;
 import org.highwater.aggregation.window.Windows;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
@@ -65,24 +63,6 @@ public final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
 
   /**
-   * Late switches tend to come together, so a revision waits this long for more of them. Chosen by
-   * judgement, as a tenth of the 10 s in which it is due.
-   */
-  private static final int REVISION_DELAY_MS = 1_000;
-
-  /** There are only a few slow switches, and each is to be in a revision within a second. */
-  private static final int SLOW_REVISION_DELAY_MS = TimeBudget.PAUSE_TOLERANCE_MS;
-
-  /**
-   * An extension has a wider bound than a merge of all reports. So it waits until none has come for
-   * this long, which leaves time for a close and its own merge within the 10 s.
-   */
-  private static final int EXTENSION_DELAY_MS = Epochs.REVISION_MS / 2;
-
-  /** A switch that can spare a twentieth of its uplink sends a full report again in this time. */
-  private static final int RESEND_MS = 120_000;
-
-  /**
    * The most epochs of full size that are merged at once, and the most merges of one epoch: the
    * first, and one for each tolerated failure.
    */
@@ -106,12 +86,6 @@ public final class MergeScheduler {
 
   /** Before the close. A request has arrived by then over the longest way, with time to spare. */
   private static final int STAND_AHEAD_MS = 400;
-
-  /**
-   * A large epoch's revision begins no nearer to a close, since its messages would hold up the
-   * first answers'. It takes up to 1.3 s across sites, and the rows are then sorted.
-   */
-  private static final int LARGE_REVISION_MS = 1_700;
 
   /** What a merge is waiting for. Its only move is a release, which makes it run. */
   private enum Stage {
@@ -172,7 +146,7 @@ public final class MergeScheduler {
     final List<Attempt> attempts = new ArrayList<>();
 
     long restUntilMs = Long.MIN_VALUE;
-    long revisableSinceMs = Long.MAX_VALUE;
+    final RevisionTiming.Wait revisionWait = new RevisionTiming.Wait();
 
     /** The view in which a standing merge was last requested. */
     List<String> stoodIn = List.of();
@@ -192,17 +166,6 @@ public final class MergeScheduler {
 
     /** Those that its reports were made by, as far as its revisions have found. */
     final Set<Long> planVersions = new HashSet<>();
-
-    /** How many switches the view had whole when last seen, and since when. */
-    int available;
-
-    long availableSinceMs;
-
-    /**
-     * How many it had when some were found to have missed an edit. Adding those takes many merges,
-     * and they have had their wait.
-     */
-    int availableAtMissedEdit;
   }
 
   private final MergeDispatcher.Host host;
@@ -212,9 +175,7 @@ public final class MergeScheduler {
   private final EpochWatermark watermark;
   private final FirstMergeTiming timing;
   private final MovedReports movedReports;
-  private final ExpectedSwitches expected;
-  private final OwedReports owedReports;
-  private final LongSupplier firstSafeEpoch;
+  private final RevisionTiming revisions;
   private final Function<String, BitSet> homes;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
@@ -234,7 +195,6 @@ public final class MergeScheduler {
   private long lastLargeEpoch;
 
   /**
-   * @param firstSafeEpoch earlier ones may soon be finished, whoever claims them
    * @param homes by aggregator, the switches whose home it is
    * @param random secret
    */
@@ -246,8 +206,7 @@ public final class MergeScheduler {
       ReportLocations locations,
       EpochWatermark watermark,
       ExpectedSwitches expected,
-      OwedReports owedReports,
-      LongSupplier firstSafeEpoch,
+      RevisionTiming revisions,
       Function<String, BitSet> homes,
       SplittableRandom random,
       MeterRegistry metrics) {
@@ -256,9 +215,7 @@ public final class MergeScheduler {
     this.merges = merges;
     this.locations = locations;
     this.watermark = watermark;
-    this.expected = expected;
-    this.owedReports = owedReports;
-    this.firstSafeEpoch = firstSafeEpoch;
+    this.revisions = revisions;
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     movedReports = new MovedReports(host, mesh, locations, merges);
     this.homes = homes;
@@ -491,16 +448,7 @@ public final class MergeScheduler {
       considerFirstAnswers(epoch, state, catalog, available, now);
       return;
     }
-    if (state.available != available.cardinality()) {
-      state.available = available.cardinality();
-      state.availableSinceMs = now;
-    }
     OwedRevision owed = owedRevision(epoch, catalog, available);
-    state.revisableSinceMs =
-        owed.queries().isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
-    if (owed.trigger() == Trigger.MISSED_EDIT) {
-      state.availableAtMissedEdit = state.available;
-    }
     long earlier = lastOwedInWindows(owed.queries(), epoch, catalog);
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     List<PlannedQuery> ready =
@@ -510,68 +458,16 @@ public final class MergeScheduler {
                     each.query().windowEpochs() <= epoch - earlier
                         || ahead.containsKey(each.number()))
             .toList();
-    boolean hasWaited =
-        owed.trigger() == Trigger.EXTENSION
-            ? !awaitsContributors(epoch, state, catalog, available, now)
-                && Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
-                    >= extensionDelayMs(catalog, owed.reports().switches())
-            : now - state.revisableSinceMs >= revisionDelayMs(epoch, catalog)
-                || state.available == state.availableAtMissedEdit
-                || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
-    if (!ready.isEmpty()
-        && hasWaited
+    if (revisions.isDue(epoch, state.revisionWait, owed, available, catalog, now)
+        && !ready.isEmpty()
         && mesh.disks().room().takesRevisions()
         && isQuiet()
-        && hasTimeForRevision(epoch)
         && (!isShort() || hasRoom())) {
       state.windowsWait = earlier > 0;
       start(epoch, state, owed.trigger(), ready, owed.reports(), earlier, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
-  }
-
-  private boolean hasTimeForRevision(long epoch) {
-    long untilCloseMs = -sinceCloseMs(Epochs.at(mesh.time().nowMs()));
-    return untilCloseMs > LARGE_REVISION_MS || !timing.isLarge(epoch);
-  }
-
-  private int revisionDelayMs(long epoch, Catalog catalog) {
-    return expected.leavesOutSlowSwitches(epoch, catalog)
-        ? SLOW_REVISION_DELAY_MS
-        : REVISION_DELAY_MS;
-  }
-
-  /**
-   * A report may only be out of reach, or wait for a link, and a late revision beats a wide one.
-   * But no copies are made for a few slow switches, so their revision must not depend on an
-   * aggregator that is away. So few switches seldom widen a bound by much.
-   */
-  private int extensionDelayMs(Catalog catalog, BitSet added) {
-    boolean awaitsAggregator =
-        mesh.view().members().size() < catalog.aggregators().size()
-            && added.cardinality() > SlowSwitches.mostLeftOut(catalog);
-    return awaitsAggregator || mesh.areLinksPaced() ? Epochs.LATE_REPORT_MS : EXTENSION_DELAY_MS;
-  }
-
-  /**
-   * Whether contributors whose reports were dropped can still send them again, which spares the
-   * answers an extension. They are not waited for if the revision has a deadline, nor if the epoch
-   * may be given up meanwhile.
-   */
-  private boolean awaitsContributors(
-      long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
-    long cameMs = sinceCloseMs(epoch) - (now - state.revisableSinceMs);
-    if (cameMs <= Epochs.LATE_REPORT_MS || epoch < firstSafeEpoch.getAsLong()) {
-      return false;
-    }
-    BitSet lost = watermark.contributors(catalog, epoch);
-    lost.andNot(available);
-    if (owedReports.hasYetToBeAsked(epoch, lost)) {
-      // The extension's own wait then gives them the time to be asked, and to say that they come.
-      state.availableSinceMs = now;
-    }
-    return owedReports.isComing(epoch, lost) && now - state.availableSinceMs < RESEND_MS;
   }
 
   /**
@@ -845,7 +741,7 @@ public final class MergeScheduler {
       end(state, others.getFirst());
     }
     state.attempts.add(attempt);
-    state.revisableSinceMs = Long.MAX_VALUE;
+    state.revisionWait.end();
 
     request.setEpoch(epoch).setInitiator(host.name());
     request.setSeed(random.nextLong()).setGroups(attempt.groupsLeft);

@@ -20,6 +20,7 @@ import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.OwedReports;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.publish.RevisionSafeguards;
+import org.highwater.aggregation.publish.RevisionTiming;
 import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.publish.UnfinishedEpochs;
 import org.highwater.aggregation.publish.UnfinishedEpochs.Service;
@@ -232,8 +233,7 @@ public final class ReportNode {
             locations,
             watermark,
             expected,
-            owed,
-            unfinished::firstSafe,
+            new RevisionTiming(mesh, locations, watermark, expected, owed, unfinished::firstSafe),
             fleet::switchesAt,
             on.random().split(),
             metrics);
