@@ -170,6 +170,9 @@ final class FleetCommand {
     @Option(names = "--workload", paramLabel = "SPEC", description = "Instead of the prepared one.")
     String workload;
 
+    @Option(names = "--lagging", paramLabel = "IDS", description = "These seal a minute late.")
+    String lagging = "";
+
     @Override
     public Integer call() throws IOException {
       FleetDirectory fleet = FleetDirectory.open(start.directory.path);
@@ -180,6 +183,7 @@ final class FleetCommand {
                   DeviceSet.parse(range),
                   perProcess,
                   workload == null ? fleet.workload() : Workload.parse(workload),
+                  DeviceSet.parse(lagging),
                   start.jvm,
                   System.err::println);
       System.out.println("Started " + started + " processes.");

@@ -75,11 +75,12 @@ public final class FleetMachine {
       DeviceSet ids,
       int perProcess,
       Workload workload,
+      DeviceSet lagging,
       List<String> jvmOptions,
       Consumer<String> progress)
       throws IOException {
     List<LabProcess> planned =
-        plan(fleet, ids, perProcess, new SwitchTraffic.Generated(workload), jvmOptions);
+        plan(fleet, ids, perProcess, new SwitchTraffic.Generated(workload), lagging, jvmOptions);
     List<ApiProbe> ready = new Startup(fleet.blueprint().probes(), progress).awaitAnyCoordinator();
     new Startup(ready, progress).askingSeldom().startSwitches(planned);
     return planned.size();
@@ -106,7 +107,7 @@ public final class FleetMachine {
     var traffic = new SwitchTraffic.Recorded(recording(), file, fleet.workload().switches(), seals);
     int players = Math.ceilDiv(ids.size(), SwitchTraffic.Recorded.SWITCHES_PER_PLAYER);
     List<LabProcess> planned =
-        plan(fleet, ids, Math.ceilDiv(ids.size(), Math.max(1, players)), traffic, jvmOptions);
+        plan(fleet, ids, Math.ceilDiv(ids.size(), Math.max(1, players)), traffic, DeviceSet.EMPTY, jvmOptions);
     for (LabProcess player : planned) {
       ProcessTable.start(player.command(), log(player.name()));
     }
@@ -119,6 +120,7 @@ public final class FleetMachine {
       DeviceSet ids,
       int perProcess,
       SwitchTraffic traffic,
+      DeviceSet lagging,
       List<String> jvmOptions)
       throws IOException {
     ClusterLayout blueprint = fleet.blueprint();
@@ -137,6 +139,9 @@ public final class FleetMachine {
       List<String> command =
           commands.switches(
               name, group, groups.size(), blueprint.members(), fleet.tls(), traffic, jvmOptions);
+      if (!lagging.isEmpty()) {
+        command.addAll(List.of("--lagging", lagging.toString()));
+      }
       if (!running.containsKey(name)) {
         planned.add(LabProcess.switches(name, group, null, log(name), command));
       }
