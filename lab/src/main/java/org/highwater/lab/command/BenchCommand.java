@@ -16,8 +16,10 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.backlog.UnhealthySetup;
 import org.highwater.lab.bench.Bench;
 import org.highwater.lab.bench.drive.CoordinatorLoss;
+import org.highwater.lab.bench.drive.Stalls;
 import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.recorded.RecordedBench;
+import org.highwater.lab.bench.recorded.RecordedFaultOptions;
 import org.highwater.lab.bench.recorded.Recordings;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Scorecard;
@@ -97,6 +99,7 @@ final class BenchCommand implements Callable<Integer> {
               + ".")
   Integer lateMs;
 
+  @Mixin RecordedFaultOptions recordedFaults;
   @Mixin SiteOptions siteOptions;
 
   @Option(names = "--recordings", paramLabel = "DIR", description = "Default: run/recordings.")
@@ -238,6 +241,7 @@ final class BenchCommand implements Callable<Integer> {
           ExitCode.USAGE, "--late-ms is 0 or more, with --recorded and without --smooth");
     }
     coordinators = or(coordinators, fault == null ? 3 : fault.votersNeeded());
+    recordedFaults.check(recorded && clusterFile == null, fault != null, coordinators);
     if (fault != null && coordinators < fault.votersNeeded()) {
       throw new CommandException(
           ExitCode.USAGE, fault + " needs at least " + fault.votersNeeded() + " coordinators");
@@ -284,7 +288,7 @@ final class BenchCommand implements Callable<Integer> {
     var bench =
         new RecordedBench(
             settings(scenario, fleet.workload()), fleet, firstEpoch, seals(fleet.workload()));
-    bench.drive(cluster);
+    bench.drive(cluster, Stalls.NONE);
     return bench.score();
   }
 
@@ -323,8 +327,12 @@ final class BenchCommand implements Callable<Integer> {
             headroom(scenario, calm),
             Roles.of(coordinators, nonVoters, aggregators),
             store,
-            seals(calm));
-    run(bench.labSpec(labDirectory(), sites()), scenario, calm, bench::drive);
+            recordedFaults.applyTo(seals(calm)));
+    run(
+        bench.labSpec(labDirectory(), sites()),
+        scenario,
+        calm,
+        cluster -> bench.drive(cluster, recordedFaults.stalls()));
     return bench.score();
   }
 
@@ -383,12 +391,13 @@ final class BenchCommand implements Callable<Integer> {
   private Bench.Settings settings(Scenario scenario, Workload workload) {
     UnhealthySetup setup = unhealthy ? new UnhealthySetup(workload.switches()) : null;
     DeviceSet dead = setup == null ? dead(workload) : dead(workload).plus(setup.dead());
+    int stallEpochs = recordedFaults.stalls().epochs();
     return new Bench.Settings(
         scenarioName,
         queries(workload),
         windows,
         warmUpEpochs,
-        or(epochs, scenario.defaults().epochs()),
+        or(epochs, stallEpochs > 0 ? stallEpochs : scenario.defaults().epochs()),
         !noChurn,
         dead,
         setup == null ? DeviceSet.EMPTY : setup.lagging().minus(dead),

@@ -107,7 +107,13 @@ public final class FleetMachine {
     var traffic = new SwitchTraffic.Recorded(recording(), file, fleet.workload().switches(), seals);
     int players = Math.ceilDiv(ids.size(), SwitchTraffic.Recorded.SWITCHES_PER_PLAYER);
     List<LabProcess> planned =
-        plan(fleet, ids, Math.ceilDiv(ids.size(), Math.max(1, players)), traffic, DeviceSet.EMPTY, jvmOptions);
+        plan(
+            fleet,
+            ids,
+            Math.ceilDiv(ids.size(), Math.max(1, players)),
+            traffic,
+            DeviceSet.EMPTY,
+            jvmOptions);
     for (LabProcess player : planned) {
       ProcessTable.start(player.command(), log(player.name()));
     }

@@ -44,8 +44,11 @@ final class PlayedSwitch implements Uplink.Owner {
   private final FleetRecording recording;
   private final SealDelays seals;
 
-  /** It plays so much later, and says so as a collector that waits for exports does. */
+  /** It plays so much later, and says so in its status. */
   private final int lagMs;
+
+  /** The part of that which it announces, as a collector that waits for exports does. */
+  private final int exportWaitMs;
 
   private final Supplier<Playlist> playlist;
   private final long incarnation;
@@ -69,14 +72,15 @@ final class PlayedSwitch implements Uplink.Owner {
       PlanCompiler plans,
       FleetRecording recording,
       SealDelays seals,
-      int lagMs,
+      int exportWaitMs,
       Supplier<Playlist> playlist) {
     this.id = id;
     this.sockets = sockets;
     this.plans = plans;
     this.recording = recording;
     this.seals = seals;
-    this.lagMs = lagMs;
+    this.exportWaitMs = exportWaitMs;
+    lagMs = exportWaitMs + seals.behindMs(id);
     this.playlist = playlist;
     SplittableRandom random = new SplittableRandom();
     incarnation = random.nextLong();
@@ -155,7 +159,7 @@ final class PlayedSwitch implements Uplink.Owner {
           control.getStats().toBuilder()
               .setEpoch(epoch)
               .setPlanVersion(plan.version())
-              .setLongestWaitMs(Math.max(lagMs, control.getStats().getLongestWaitMs()))
+              .setLongestWaitMs(Math.max(exportWaitMs, control.getStats().getLongestWaitMs()))
               .setCountersPeakEver(countersPeak)
               .setUpstreamBytesTotal(sockets.totalBytes())
               .setSpooledBytes(uplink.spooledBytes())

@@ -16,11 +16,19 @@ import org.highwater.lab.traffic.Workload;
  * of ten. One switch in a thousand is also always late. journal/rough-fleet.md fits these figures
  * to a run with real switches.
  *
- * @param isRough if false, no switch is ever late
+ * @param isRough if false, no switch is ever late, unless it is behind
+ * @param behind switches that do all their work {@code behindMs} late, as on a starved machine
  */
-public record SealDelays(boolean isRough, DeviceSet alwaysLate, int alwaysLateMs, long seed) {
+public record SealDelays(
+    boolean isRough,
+    DeviceSet alwaysLate,
+    int alwaysLateMs,
+    long seed,
+    DeviceSet behind,
+    int behindMs) {
   public static final int USUAL_ALWAYS_LATE_MS = 550;
-  public static final SealDelays NONE = new SealDelays(false, DeviceSet.EMPTY, 0, 0);
+  public static final SealDelays NONE =
+      new SealDelays(false, DeviceSet.EMPTY, 0, 0, DeviceSet.EMPTY, 0);
 
   private static final double SCALE_MS = 15;
   private static final double SHAPE = 3;
@@ -40,7 +48,16 @@ public record SealDelays(boolean isRough, DeviceSet alwaysLate, int alwaysLateMs
         .skip(workload.switches() / 4)
         .limit(workload.switches() / SWITCHES_PER_LATE_ONE)
         .forEach(late::set);
-    return new SealDelays(true, DeviceSet.copyOf(late), alwaysLateMs, workload.seed());
+    return new SealDelays(
+        true, DeviceSet.copyOf(late), alwaysLateMs, workload.seed(), DeviceSet.EMPTY, 0);
+  }
+
+  public SealDelays withBehind(DeviceSet switches, int ms) {
+    return new SealDelays(isRough, alwaysLate, alwaysLateMs, seed, switches, ms);
+  }
+
+  int behindMs(int switchId) {
+    return behind.contains(switchId) ? behindMs : 0;
   }
 
   public int ms(int switchId, long epoch) {
@@ -58,11 +75,23 @@ public record SealDelays(boolean isRough, DeviceSet alwaysLate, int alwaysLateMs
         Boolean.parseBoolean(parts[0]),
         DeviceSet.parse(parts[1]),
         Integer.parseInt(parts[2]),
-        Long.parseLong(parts[3]));
+        Long.parseLong(parts[3]),
+        DeviceSet.parse(parts[4]),
+        Integer.parseInt(parts[5]));
   }
 
   /** As {@link #parse} reads it. */
   public String text() {
-    return isRough + "/" + alwaysLate + "/" + alwaysLateMs + "/" + seed;
+    return isRough
+        + "/"
+        + alwaysLate
+        + "/"
+        + alwaysLateMs
+        + "/"
+        + seed
+        + "/"
+        + behind
+        + "/"
+        + behindMs;
   }
 }

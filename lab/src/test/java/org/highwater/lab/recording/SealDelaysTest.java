@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,8 @@ class SealDelaysTest {
   @Test
   void aPlayerReadsBackWhatItIsGiven() {
     assertThat(SealDelays.parse(DELAYS.text())).isEqualTo(DELAYS);
+    SealDelays starved = DELAYS.withBehind(DeviceSet.parse("7,100-139"), 30_000);
+    assertThat(SealDelays.parse(starved.text())).isEqualTo(starved);
     assertThat(SealDelays.parse(SealDelays.NONE.text()).ms(3, 9)).isZero();
   }
 }

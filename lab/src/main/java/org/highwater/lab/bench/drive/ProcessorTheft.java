@@ -8,8 +8,12 @@ import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
 
@@ -41,6 +45,9 @@ public final class ProcessorTheft implements AutoCloseable {
 
   private final List<Thread> thieves = new ArrayList<>();
 
+  /** By coordinator, so that the end of a burst does not end a stall. */
+  private final Map<String, Lock> turns = new ConcurrentHashMap<>();
+
   /** From these coordinators, which may be none. */
   public ProcessorTheft(Cluster cluster, List<LabProcess> victims, long seed) {
     SplittableRandom seeds = new SplittableRandom(seed);
@@ -50,23 +57,34 @@ public final class ProcessorTheft implements AutoCloseable {
     }
   }
 
-  private static void steal(Cluster cluster, String name, SplittableRandom random) {
+  private void steal(Cluster cluster, String name, SplittableRandom random) {
     try {
       while (true) {
         Optional<ProcessHandle> process = cluster.handle(name);
         while (process.filter(ProcessHandle::isAlive).isPresent()) {
-          signal(process.get(), SIGSTOP);
-          try {
-            sleep(Math.min(LONGEST_STOPPED_MS, MEAN_STOPPED_MS * random.nextExponential()));
-          } finally {
-            signal(process.get(), SIGCONT);
-          }
+          stop(
+              name,
+              process.get(),
+              Math.min(LONGEST_STOPPED_MS, MEAN_STOPPED_MS * random.nextExponential()));
           sleep(MEAN_RUNNING_MS * random.nextExponential());
         }
         sleep(LOOK_FOR_RESTART_MS);
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns when the process runs again. */
+  void stop(String name, ProcessHandle process, double ms) throws InterruptedException {
+    Lock turn = turns.computeIfAbsent(name, _ -> new ReentrantLock(/* fair= */ true));
+    turn.lock();
+    try {
+      signal(process, SIGSTOP);
+      sleep(ms);
+    } finally {
+      signal(process, SIGCONT);
+      turn.unlock();
     }
   }
 

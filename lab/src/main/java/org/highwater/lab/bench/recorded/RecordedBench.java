@@ -23,6 +23,7 @@ import org.highwater.lab.bench.drive.Outage;
 import org.highwater.lab.bench.drive.ProcessorTheft;
 import org.highwater.lab.bench.drive.ResourceMonitor;
 import org.highwater.lab.bench.drive.ResourceUsage;
+import org.highwater.lab.bench.drive.Stalls;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.scenario.RecordableScenario;
@@ -162,7 +163,7 @@ public final class RecordedBench {
     return spec.switchesPerProcess(Math.ceilDiv(switches, processes));
   }
 
-  public void drive(Cluster cluster) throws IOException, InterruptedException {
+  public void drive(Cluster cluster, Stalls stalls) throws IOException, InterruptedException {
     if (players instanceof Here here) {
       Files.deleteIfExists(playlistFile(cluster.directory()));
       CoreAssignment.pinThisProcess(here.cores().ofPlayers());
@@ -183,12 +184,12 @@ public final class RecordedBench {
           };
       operators.follow(submissions);
       long lastEpoch;
-      try (var _ =
+      try (var theft =
           new ProcessorTheft(
               cluster,
               seals.isRough() && players instanceof Here ? cluster.coordinators() : List.of(),
               seals.seed())) {
-        lastEpoch = playThrough(cluster, operators, playlist);
+        lastEpoch = playThrough(cluster, operators, playlist, theft, stalls);
       }
       List<ResourceUsage> readings = gauges.stop();
       if (backlogs != null) {
@@ -225,7 +226,7 @@ public final class RecordedBench {
         new Outcome(
             load.workload(),
             run.playlist()::recordedEpoch,
-            load.enrolled().minus(settings.dead()).minus(settings.lagging()),
+            load.enrolled().minus(settings.dead()).minus(settings.lagging()).minus(seals.behind()),
             outage,
             seals::ms,
             run.playlist().firstEpoch() + settings.warmUpEpochs(),
@@ -332,7 +333,8 @@ public final class RecordedBench {
   }
 
   /** Returns the last measured epoch, once its resources have been read. */
-  private long playThrough(Cluster cluster, Operators operators, Playlist playlist)
+  private long playThrough(
+      Cluster cluster, Operators operators, Playlist playlist, ProcessorTheft theft, Stalls stalls)
       throws IOException, InterruptedException {
     long firstEpoch = playlist.firstEpoch() + settings.warmUpEpochs();
     WallClock.until(Epochs.startMs(playlist.firstEpoch()) + Epochs.DEADLINE_MS);
@@ -357,6 +359,7 @@ public final class RecordedBench {
                   cluster, operators.client(), firstEpoch, settings.epochs(), settings.progress());
       lastEpoch = Math.max(lastEpoch, outage.watchedThroughEpoch());
     }
+    stalls.strike(cluster, operators.client(), theft, firstEpoch, lastEpoch, settings.progress());
     WallClock.until(Epochs.closeMs(lastEpoch) + ResourceMonitor.AFTER_CLOSE_MS + 200);
     return lastEpoch;
   }

@@ -79,6 +79,15 @@ final class ScorecardText {
     spread("wait", figures.waitMs());
     spread("  any answer read", figures.readMs());
     spread("  until proposed", figures.proposedMs());
+    figures.series().stream()
+        .findFirst()
+        .ifPresent(
+            first ->
+                row(
+                    "first epoch",
+                    "read by %.0f ms, with %.3f%% of switches",
+                    first.readMs().max(),
+                    100 * first.contributing().switches()));
   }
 
   private void usage(Usage usage) {
