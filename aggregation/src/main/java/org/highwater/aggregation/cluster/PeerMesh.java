@@ -431,14 +431,6 @@ public final class PeerMesh implements Connection.Listener {
     areEpochsLarge = large;
   }
 
-  /** Whether this node's own frames of the epoch are at their first standbys in the view. */
-  public boolean hasCopied(EpochReports reports) {
-    return reports.toCopy().copiesAll()
-        && peers.values().stream()
-            .filter(peer -> view().members().contains(peer.member.name()))
-            .allMatch(peer -> peer.replication.hasCopied(reports));
-  }
-
   public Load load() {
     return monitor.load();
   }

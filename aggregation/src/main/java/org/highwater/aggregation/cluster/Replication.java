@@ -176,14 +176,6 @@ final class Replication {
     }
   }
 
-  /** Whether the peer has acknowledged every first copy that is queued for it of this epoch. */
-  boolean hasCopied(EpochReports reports) {
-    Cursor cursor = cursors.get(reports);
-    return cursor != null
-        && cursor.next[0] == reports.toCopy().frames().size()
-        && inFlight.stream().noneMatch(each -> each.cursor() == cursor && each.copy() == 0);
-  }
-
   boolean isRepairing() {
     return cursors.values().stream().anyMatch(each -> each.next[REPAIR] < each.repairs.size())
         || inFlight.stream().anyMatch(copy -> copy.copy() == REPAIR);

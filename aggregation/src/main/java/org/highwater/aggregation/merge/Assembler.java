@@ -462,6 +462,10 @@ final class Assembler {
   private void answer() {
     note("counted");
     merge.isNearlyDone = true;
+    merge.whenCopied(this::proposeAndReport);
+  }
+
+  private void proposeAndReport() {
     merge.run(
         this::propose,
         decided -> {

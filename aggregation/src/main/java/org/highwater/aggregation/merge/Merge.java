@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.highwater.aggregation.answer.AnswerBuilder;
@@ -92,7 +93,16 @@ final class Merge {
   private int tasksRunning;
   private volatile boolean stopped;
 
+  private final LongPredicate awaitsCopies;
+  private final List<Runnable> afterCopies = new ArrayList<>();
+
+  /** For a merge that waits for no copies. */
   Merge(long id, MergeRequest request, MergeDispatcher.Host host) {
+    this(id, request, host, _ -> false);
+  }
+
+  Merge(long id, MergeRequest request, MergeDispatcher.Host host, LongPredicate awaitsCopies) {
+    this.awaitsCopies = awaitsCopies;
     this.id = id;
     this.request = request;
     this.host = host;
@@ -121,6 +131,19 @@ final class Merge {
             .reduce(ofMeasurements, Long::sum);
     if (!request.getProvisional()) {
       released.complete(null);
+    }
+  }
+
+  /** Takes a group's last step, which is at once unless the merge has overtaken spare copies. */
+  void whenCopied(Runnable step) {
+    afterCopies.add(step);
+    resumeIfCopied();
+  }
+
+  void resumeIfCopied() {
+    if (!afterCopies.isEmpty() && !awaitsCopies.test(request.getEpoch())) {
+      afterCopies.forEach(Runnable::run);
+      afterCopies.clear();
     }
   }
 

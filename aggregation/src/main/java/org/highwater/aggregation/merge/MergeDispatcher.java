@@ -168,7 +168,7 @@ public final class MergeDispatcher {
   }
 
   /**
-   * @param awaitsCopies by epoch, whether no answer may rely on this node's reports yet
+   * @param awaitsCopies by epoch, whether its reports' copies have yet to catch up with its merge
    */
   public MergeDispatcher(Host host, LongPredicate awaitsCopies) {
     this.host = host;
@@ -232,7 +232,7 @@ public final class MergeDispatcher {
   }
 
   private void join(long id, MergeRequest request, List<MergeMessage> waiting) {
-    Merge merge = new Merge(id, request, host);
+    Merge merge = new Merge(id, request, host, awaitsCopies);
     if (merge.queries.size() < request.getQueriesCount()) {
       // A query has been cancelled since the request, or one of the two logs is far behind.
       merge.fail();
@@ -246,9 +246,8 @@ public final class MergeDispatcher {
   }
 
   private void poll(Roles roles) {
-    if (!roles.merge.isStopped() && !awaitsCopies.test(roles.merge.request.getEpoch())) {
-      roles.scanner.poll();
-    }
+    roles.scanner.poll();
+    roles.merge.resumeIfCopied();
   }
 
   /** By group, the scans that a merge of these first answers is likely to need. */

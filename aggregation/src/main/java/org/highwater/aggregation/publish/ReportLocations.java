@@ -127,6 +127,7 @@ public final class ReportLocations {
             .setOwn(SwitchSets.write(held.own()))
             .setExcused(SwitchSets.write(held.excused()))
             .setLarge(held.ownBytes() > largeBytes)
+            .setCostlyToCopy(!held.isLight())
             .addAllGaps(takeGaps(held))
             .build();
     changes.add(holding);
@@ -224,6 +225,18 @@ public final class ReportLocations {
   boolean isLargeHere(long epoch, double part) {
     EpochReports held = store.epochs().get(epoch);
     return held != null && held.ownBytes() > part * largeBytes;
+  }
+
+  /** Whether one of these has so much of the epoch that copying it would slow the merge. */
+  boolean isCostlyToCopy(long epoch, List<String> coordinators) {
+    return coordinators.stream().anyMatch(each -> heldBy(each, epoch).getCostlyToCopy());
+  }
+
+  /** A new set of the switches that are whole at this home of theirs, and at none of the others. */
+  BitSet onlyAt(long epoch, String home, List<String> others) {
+    BitSet switches = Held.of(heldBy(home, epoch)).atHome();
+    switches.andNot(readWhole(epoch, others));
+    return switches;
   }
 
   long bytesHere(long epoch) {

@@ -90,7 +90,10 @@ public final class RevisionSafeguards {
   public long firstEpochToCopy(LongPredicate isMerging) {
     long nowMs = mesh.time().nowMs();
     long epoch = Epochs.at(nowMs + QUIET_BEFORE_CLOSE_MS) - 1;
-    if (!locations.isLargeHere(epoch, /* part= */ 0.75)
+    EpochReports held = store.epochs().get(epoch);
+    if (held == null
+        || held.isLight()
+        || !locations.isLargeHere(epoch, /* part= */ 0.75)
         || (sinceCloseMs(epoch) >= 0 && !watermark.isClosing(nowMs))) {
       return Long.MIN_VALUE;
     }
@@ -145,17 +148,37 @@ public final class RevisionSafeguards {
         && mayWait(epoch, catalog);
   }
 
-  /** First answers that are likely to wait for a revision wait for copies, while there is time. */
+  /**
+   * Whether first answers that are likely to need a revision would be out before their reports'
+   * copies. Only a merge's last step asks. A copy and the news of it take two trips, and the merge
+   * has taken three by then, so it waits only if the copies are held up. A costly epoch's copies
+   * would slow the merge, so they follow it, and nothing waits for them.
+   */
   public boolean awaitsCopies(long epoch, Catalog catalog) {
-    EpochReports held = store.epochs().get(epoch);
-    return held != null
-        && sinceCloseMs(epoch) >= 0
-        && sinceCloseMs(epoch) < budget.copyAllMs()
+    List<String> view = mesh.view().members();
+    return sinceCloseMs(epoch) < budget.copyAllMs()
+        && mesh.holders() > 1
         && !mesh.areLinksPaced()
         && !mesh.isOverloaded()
-        && isAffordable(held)
+        && !store.isCrowded()
+        && !locations.isCostlyToCopy(epoch, view)
         && mayWait(epoch, catalog)
-        && !mesh.hasCopied(held);
+        && view.stream().anyMatch(home -> hasFirstCopiesOnTheirWay(epoch, home, catalog));
+  }
+
+  /** They go to another site if the view has one, and else to each switch's first standby. */
+  private boolean hasFirstCopiesOnTheirWay(long epoch, String home, Catalog catalog) {
+    List<String> others =
+        mesh.view().members().stream().filter(each -> !each.equals(home)).toList();
+    List<String> elsewhere =
+        others.stream().filter(each -> !catalog.siteOf(each).equals(catalog.siteOf(home))).toList();
+    if (!elsewhere.isEmpty()) {
+      return !locations.onlyAt(epoch, home, elsewhere).isEmpty();
+    }
+    return locations.onlyAt(epoch, home, others).stream()
+        .mapToObj(mesh.switchHolders()::of)
+        .flatMap(holders -> holders.stream().filter(each -> !each.equals(home)).limit(1))
+        .anyMatch(others::contains);
   }
 
   /** A switch that is out of service is not likely to bring a revision. */
@@ -196,8 +219,7 @@ public final class RevisionSafeguards {
 
   private boolean isAffordable(EpochReports held) {
     return !store.isCrowded()
-        && (held.ownBytes() < SavedReports.SLICE_BYTES
-            || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches()));
+        && (held.isLight() || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches()));
   }
 
   private long sinceCloseMs(long epoch) {

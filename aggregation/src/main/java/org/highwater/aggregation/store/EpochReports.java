@@ -25,6 +25,9 @@ public final class EpochReports {
 
   private static final int MAX_SWITCH_BYTES = 2 * Budgets.SEND_BUFFER_BYTES;
 
+  /** Copying so much takes about 12 ms of processor time, and a few ms of a link. */
+  private static final int LIGHT_BYTES = 4 << 20;
+
   /** What became of a frame. */
   public enum Outcome {
     KEPT,
@@ -300,6 +303,11 @@ public final class EpochReports {
 
   public int bytesOf(int device) {
     return bytesByDevice.get(device);
+  }
+
+  /** Whether its own switches have sent so little that copying it all holds up nothing. */
+  public boolean isLight() {
+    return ownBytes < LIGHT_BYTES;
   }
 
   /** Of the {@link #framesToDecode}. */

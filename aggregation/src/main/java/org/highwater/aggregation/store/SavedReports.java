@@ -123,7 +123,7 @@ public final class SavedReports {
    * its answers are committed. That takes no sync, and so does not hold up the log.
    */
   public void saveAhead(EpochReports reports) {
-    if (savesRunning == 0 && reports.ownBytes() < SLICE_BYTES) {
+    if (savesRunning == 0 && reports.isLight()) {
       Saved saved = epochs.computeIfAbsent(reports.epoch(), unused -> new Saved(reports));
       // An epoch that was dropped and opened anew waits until its old files are forgotten.
       if (saved.reports == reports) {

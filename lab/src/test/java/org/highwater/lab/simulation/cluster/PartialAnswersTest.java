@@ -10,6 +10,7 @@ import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
 import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,38 @@ class PartialAnswersTest {
 
     timeline.runUntil(Epochs.startMs(FIRST + 6));
     assertThat(saves()).isGreaterThan(savesBefore);
+  }
+
+  /** Each of the three coordinators takes in 8 MB an epoch. */
+  @Test
+  void firstAnswersOfACostlyEpochDoNotWaitForItsCopies() {
+    start(Scenario.FULL_LINKS, 4, FIRST);
+    cluster.switches.get(2).pause(20_000);
+    timeline.runUntil(Epochs.closeMs(FIRST + 1) - 1_000);
+    for (Host from : cluster.coordinatorHosts()) {
+      cluster.coordinatorHosts().forEach(to -> cluster.network.way(from, to).frameDelayMs = 700);
+    }
+
+    assertThat(waitMs(FIRST + 1)).isLessThan(700);
+  }
+
+  /** The copies cross between the sites while the merge does. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 5})
+  void anAbsentSwitchDoesNotDelayALightEpochsFirstAnswers(long seed) {
+    start(Scenario.SITES, seed, FIRST);
+    long wholeMs = Math.max(waitMs(FIRST), waitMs(FIRST + 1));
+    cluster.switches.get(2).pause(20_000);
+
+    assertThat(waitMs(FIRST + 3)).isLessThan(wholeMs + 30);
+  }
+
+  private long waitMs(long epoch) {
+    long query = cluster.seen.queries.keySet().iterator().next();
+    while (cluster.seen.revisions(query, epoch).isEmpty()) {
+      timeline.runUntil(timeline.nowMs() + 1);
+    }
+    return timeline.nowMs() - Epochs.closeMs(epoch);
   }
 
   private void start(Scenario scenario, long seed, long untilEpoch) {
