@@ -72,6 +72,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [A busy coordinator is no narrow link](false-pacing.md)
 - [The coordinators' time that touches no row](coordinator-cpu.md)
 - [The short merge](short-merge.md)
+- [Answers from first messages](answers-from-first-messages.md), which were simulated and not built
 - [Sites in the product](sites.md)
 - [Warm links between sites](warm-links.md)
 - [Round trips of up to 300 ms](long-round-trips.md)

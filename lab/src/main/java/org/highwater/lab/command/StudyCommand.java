@@ -1,9 +1,12 @@
 package org.highwater.lab.command;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.highwater.lab.coverage.CoverageStudy;
+import org.highwater.lab.firstmessage.FirstMessageStudy;
 import org.highwater.lab.policy.AdmissionStudy;
 import org.highwater.lab.policy.AttackStudy;
 import org.highwater.lab.policy.CapacityStudy;
@@ -44,7 +47,9 @@ final class StudyCommand implements Callable<Integer> {
         "storm: bytes, pairs and the wait for the last seal, before, in and after a storm.",
         "attacks: the spread attacks, and fixed local thresholds.",
         "dense: what fits on full links.",
-        "windows: the mix's sums over a window of --epochs, until that is full."
+        "windows: the mix's sums over a window of --epochs, until that is full.",
+        "first-messages: answers without the merge's exact round, on a recording. Its storm must"
+            + " begin in epoch 5."
       })
   private String name;
 
@@ -92,8 +97,15 @@ final class StudyCommand implements Callable<Integer> {
   @Option(names = "--unchecked", description = "Skip the oracle, which takes most of the time.")
   private boolean unchecked;
 
+  @Option(
+      names = "--recordings",
+      paramLabel = "DIR",
+      defaultValue = "run/recordings",
+      description = "For first-messages: where recordings are kept.")
+  private Path recordings;
+
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     Study study =
         new Study(
             Workload.parse(workload),
@@ -119,11 +131,15 @@ final class StudyCommand implements Callable<Integer> {
           case "attacks" -> new AttackStudy(study).run();
           case "windows" -> WindowStudy.run(study).notOk() == 0;
           case "dense" -> DenseStudy.run(study);
+          case "first-messages" -> {
+            FirstMessageStudy.run(study, recordings);
+            yield true;
+          }
           default ->
               throw wrong(
                   "no study \""
                       + name
-                      + "\": choose policies, admission, capacity, coverage, reservations, envelope, storm, attacks, dense or windows");
+                      + "\": choose policies, admission, capacity, coverage, reservations, envelope, storm, attacks, dense, windows or first-messages");
         };
     study.out().flush();
     return passed ? 0 : 1;

@@ -14,6 +14,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.lab.launch.Roles;
 import org.highwater.lab.recording.FleetRecording;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
@@ -60,6 +61,17 @@ public final class Recordings {
       Files.writeString(file, offered + "\n");
     }
     return Long.parseLong(Files.readString(file).strip());
+  }
+
+  /** The same as a benchmark of these queries would play to so many coordinators. */
+  public FleetRecording of(
+      Workload workload,
+      List<Query> offered,
+      double headroom,
+      int coordinators,
+      Consumer<String> progress)
+      throws IOException {
+    return of(new Load(workload, offered, headroom, Roles.of(coordinators, 0, 0)), progress);
   }
 
   /** Records the load unless this code has done so before. It replaces any older code's. */
