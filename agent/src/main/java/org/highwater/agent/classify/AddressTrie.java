@@ -1,5 +1,6 @@
 package org.highwater.agent.classify;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -39,7 +40,13 @@ final class AddressTrie {
       interval = intervalAt(starts, interval, first);
       int inside = intervalAt(starts, interval, end - 1) - interval;
       if (inside == 0) {
-        nodes[node] = interval << 5 | NODE_BITS;
+        // So are all nodes before the one in which the next interval begins.
+        int next =
+            interval + 1 < starts.length
+                ? (int) Math.min(nodes.length, starts[interval + 1] / (2L * NODE_KEYS))
+                : nodes.length;
+        Arrays.fill(nodes, node, next, interval << 5 | NODE_BITS);
+        node = next - 1;
         continue;
       }
       int ignored = ignoredBits(starts, interval + 1, inside, leavesAStart);

@@ -1,11 +1,12 @@
 package org.highwater.agent.classify;
 
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
+import org.highwater.core.query.Range;
 
 /**
  * A protocol and the low byte of its flags together, as only TCP has any. Each protocol without
@@ -13,6 +14,7 @@ import org.highwater.core.query.Filter;
  */
 final class ProtocolIndex implements FieldIndex {
   private static final int PROTOCOLS = 256;
+  private static final List<Range> ANY_PROTOCOL = List.of(new Range(0, PROTOCOLS - 1));
 
   /** Only as many bits as some filter looks at. */
   private final int flagMask;
@@ -30,22 +32,23 @@ final class ProtocolIndex implements FieldIndex {
   }
 
   private int[] edgesOf(Filter filter) {
-    return FieldIndex.edges(
-        IntStream.range(0, intervals())
-            .filter(
-                at ->
-                    at < PROTOCOLS
-                        ? holds(filter, at, 0)
-                        : holds(filter, Header.TCP, at - PROTOCOLS + 1))
-            .mapToLong(at -> FieldIndex.run(at, at + 1)));
-  }
-
-  private static boolean holds(Filter filter, int protocol, int flags) {
-    boolean named = filter.proto().isEmpty();
-    for (int i = 0; i < filter.proto().size() && !named; i++) {
-      named = filter.proto().get(i).contains(protocol);
+    if (!isTestedBy(filter)) {
+      return FieldIndex.everywhere();
     }
-    return named && (flags & filter.flagMask()) == (filter.flagValue() & 0xff);
+    List<Range> protocols = filter.proto().isEmpty() ? ANY_PROTOCOL : filter.proto();
+    int wantedFlags = filter.flagValue() & 0xff;
+    LongStream.Builder runs = LongStream.builder();
+    for (Range range : protocols) {
+      if (wantedFlags == 0) {
+        runs.add(FieldIndex.run(range.low(), range.high() + 1));
+      }
+      for (int flags = 1; range.contains(Header.TCP) && flags <= flagMask; flags++) {
+        if ((flags & filter.flagMask()) == wantedFlags) {
+          runs.add(FieldIndex.run(PROTOCOLS + flags - 1, PROTOCOLS + flags));
+        }
+      }
+    }
+    return FieldIndex.edges(runs.build());
   }
 
   @Override
