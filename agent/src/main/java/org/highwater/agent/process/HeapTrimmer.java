@@ -23,7 +23,8 @@ final class HeapTrimmer {
   /** The backlog of an epoch's start is gone by then, and its last reports are not yet due. */
   private static final int AT_MS = 3_300;
 
-  private static final long GROWTH_BYTES = 2 << 20;
+  /** A collection takes about 40 ms, and an epoch with a new plan leaves about 1 MB. */
+  private static final long GROWTH_BYTES = 8 << 20;
 
   /** A fast link may have more memory, and a pause takes most of its input buffer. */
   private static final long FAST_LINK_GROWTH_BYTES = 12 << 20;

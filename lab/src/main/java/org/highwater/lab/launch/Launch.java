@@ -181,9 +181,7 @@ final class Launch {
     int cores = Runtime.getRuntime().availableProcessors();
     List<String> options = new ArrayList<>();
     if (spec.lightLoad || cores < coordinators) {
-      options.addAll(
-          List.of(
-              "-XX:+TieredCompilation", "-XX:TieredStopAtLevel=1", "-Dhighwater.vectors=false"));
+      options.addAll(List.of("-XX:TieredStopAtLevel=1", "-Dhighwater.vectors=false"));
       // That compiler is done within an epoch, and a light switch would not earn a warm-up back.
       options.add("-D" + WarmUp.BUDGET_PROPERTY + "=0");
       options.add("-D" + MergeWarmUp.BUDGET_PROPERTY + "=0");
