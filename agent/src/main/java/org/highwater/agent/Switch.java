@@ -199,7 +199,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     cursor =
         new SourceCursor(
             this.source,
-            live && source.holding().delayMs() < TimeBudget.DEFAULT.cutoffMs()
+            live && source.holding().delayMs() < TimeBudget.DEFAULT.schedule().cutoffMs()
                 ? (batch, from, to) -> clockDoubts.sift(batch, from, to, certain)
                 : certain,
             this::drop);
@@ -641,7 +641,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     long now = clock.unixMs();
     long behindMs = now - Math.max(cursor.readUntilMs(), restUntilMs);
     long delayMs = source.holding().delayMs();
-    if (delayMs >= TimeBudget.DEFAULT.cutoffMs()) {
+    if (delayMs >= uplink.schedule().cutoffMs()) {
       // However far it has read, it will seal too late, and no first answer should wait for it.
       behindMs = Math.max(behindMs, Math.max(delayMs, Epochs.DEADLINE_MS));
     }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochSchedule;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
@@ -68,6 +69,7 @@ final class Sender {
   private long newestTrafficBytes;
   private long formerTrafficBytes;
 
+  private EpochSchedule schedule = TimeBudget.DEFAULT.schedule();
   private long backfillCredit;
   private int bytesInFlight;
   private long waitingSinceMs;
@@ -83,6 +85,15 @@ final class Sender {
     this.clock = clock;
     this.pacer = pacer;
     this.buffer = buffer;
+  }
+
+  /** Takes the schedule that the coordinators follow. */
+  void follow(EpochSchedule told) {
+    schedule = told;
+  }
+
+  EpochSchedule schedule() {
+    return schedule;
   }
 
   void enqueue(long epoch, byte[] frame, boolean sealed) {
@@ -180,9 +191,9 @@ final class Sender {
    * Whether that coordinator lacks more of the closed epoch than the uplink can send by the cutoff,
    * and more than the home does. However slow the home is, it is then the epoch's only chance.
    */
-  boolean wouldMissTheCutoffWith(Downstream probeAnswer, int cutoffMs) {
+  boolean wouldMissTheCutoffWith(Downstream probeAnswer) {
     long closed = firstTimelyEpoch();
-    long dueMs = Epochs.closeMs(closed) + cutoffMs;
+    long dueMs = Epochs.closeMs(closed) + schedule.cutoffMs();
     long lackedBytes =
         buffer.bytesLackedBy(probeAnswer, closed) - buffer.bytesLackedBy(probeAnswer, closed + 1);
     return closed <= sealedEpoch
@@ -278,10 +289,8 @@ final class Sender {
    * wait longer after an outage, and a full uplink has little room for late frames.
    */
   private boolean givesWayToNext(long epoch) {
-    TimeBudget budget = TimeBudget.DEFAULT;
-    return unsentBytesOf(epoch + 1) > (long) Budgets.REPORT_BYTES_PER_MS * budget.cutoffMs()
-        && !canLeaveBy(
-            Epochs.closeMs(epoch) + budget.extendedCutoffMs(false), unsentBytesOf(epoch));
+    return unsentBytesOf(epoch + 1) > (long) Budgets.REPORT_BYTES_PER_MS * schedule.cutoffMs()
+        && !canLeaveBy(Epochs.closeMs(epoch) + schedule.lastMergeMs(), unsentBytesOf(epoch));
   }
 
   private long unsentBytesOf(long epoch) {
@@ -308,7 +317,7 @@ final class Sender {
         next = new InFlight(held, held.nextUnsent(), frame);
       }
       int before = next.sentBytes;
-      if ((before == 0 && isWindowFull(next.frame)) || !sendWhatFits(home, next, now)) {
+      if ((before == 0 && isWindowFull(next)) || !sendWhatFits(home, next, now)) {
         return true;
       }
       next.held.sent.set(next.index);
@@ -324,10 +333,20 @@ final class Sender {
     }
   }
 
-  /** The home acknowledges at once from a third of the window on, and less only in its turn. */
-  private boolean isWindowFull(byte[] frame) {
-    return 2 * bytesInFlight > Budgets.UNACKNOWLEDGED_BYTES
-        && bytesInFlight + Pacer.wireBytes(frame.length) > Budgets.UNACKNOWLEDGED_BYTES;
+  /**
+   * The home acknowledges at once from a third of the window on, and less only in its turn. Every
+   * answer waits for a seal, so an epoch that is sealed and can be on time may have two windows if
+   * that ends it: see journal/one-schedule.md.
+   */
+  private boolean isWindowFull(InFlight next) {
+    long epoch = next.held.epoch;
+    boolean endsAnEpoch =
+        epoch <= sealedEpoch
+            && epoch >= firstTimelyEpoch()
+            && bytesInFlight + unsentBytesOf(epoch) <= 2 * Budgets.UNACKNOWLEDGED_BYTES;
+    return !endsAnEpoch
+        && 2 * bytesInFlight > Budgets.UNACKNOWLEDGED_BYTES
+        && bytesInFlight + Pacer.wireBytes(next.frame.length) > Budgets.UNACKNOWLEDGED_BYTES;
   }
 
   /** Sends the whole frame if the pacer has room for it, and otherwise a fragment, or nothing. */

@@ -7,6 +7,7 @@ import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochSchedule;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
@@ -192,6 +193,11 @@ public final class Uplink implements Connection.Listener {
   /** Bytes that could still be on time and are waiting for the pacer. */
   public long timelyBytes() {
     return sender.timelyBytes();
+  }
+
+  /** The schedule that the coordinators follow. */
+  public EpochSchedule schedule() {
+    return sender.schedule();
   }
 
   public long lateBytes() {
@@ -415,7 +421,7 @@ public final class Uplink implements Connection.Listener {
   private boolean mayDialStandby(Route route, long now) {
     int lastMs = Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS - StatusSchedule.SHORTEST_MS;
     long sinceTurnMs =
-        sinceCloseMs() - budget.cutoffMs() - (long) (turn * (lastMs - budget.cutoffMs()));
+        sinceCloseMs() - schedule().cutoffMs() - (long) (turn * (lastMs - schedule().cutoffMs()));
     return now - startedMs < TimeBudget.HOLD_DOWN_MS
         || route.retriesAtOnce
         || (sinceTurnMs >= 0 && sinceTurnMs < StatusSchedule.SHORTEST_MS);
@@ -473,7 +479,7 @@ public final class Uplink implements Connection.Listener {
         isHomeSlow(now)
             && route.mayRelieve(now)
             && now - route.probedMs <= budget.roundTripMs() + TimeBudget.HEARTBEAT_MS
-            && !sender.wouldMissTheCutoffWith(downstream, budget.cutoffMs());
+            && !sender.wouldMissTheCutoffWith(downstream);
     if (asked && (route.probedMs > homeDueMs() || relieves)) {
       if (home != null) {
         events.count("failovers");
@@ -500,7 +506,7 @@ public final class Uplink implements Connection.Listener {
     return sender.isAllHeldBy(probeAnswer)
         || (home != null
             && home.credit.isPaced()
-            && sinceCloseMs() > budget.cutoffMs()
+            && sinceCloseMs() > schedule().cutoffMs()
             && -sender.bytesSavedBy(probeAnswer) < Budgets.UPLINK_BYTES_PER_SECOND);
   }
 
@@ -636,6 +642,7 @@ public final class Uplink implements Connection.Listener {
     }
     if (downstream.getRoundTripMs() > 0) {
       budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
+      sender.follow(budget.schedule());
     }
     exchangeRevocations(route, said, now);
     owner.hear(downstream);
@@ -680,6 +687,7 @@ public final class Uplink implements Connection.Listener {
     rival = null;
     buffer.clear();
     sender = new Sender(clock, pacer, buffer);
+    sender.follow(budget.schedule());
   }
 
   public void close() {

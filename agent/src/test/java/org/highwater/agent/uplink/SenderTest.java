@@ -66,6 +66,17 @@ class SenderTest implements Connection {
   }
 
   @Test
+  void theLastFramesOfASealedEpochWaitForNoAcknowledgement() {
+    nowMs = Epochs.closeMs(8);
+    enqueue(8, 8);
+
+    sender.sendTo(home, nowMs);
+
+    assertThat(sender.bytesInFlight()).isGreaterThan(Budgets.UNACKNOWLEDGED_BYTES);
+    assertThat(sender.timelyBytes()).isZero();
+  }
+
+  @Test
   void aNewHomeIsSentExactlyWhatItLacks() {
     nowMs = Epochs.closeMs(8);
     enqueue(8, 8);

@@ -270,7 +270,7 @@ public final class PeerMesh implements Connection.Listener {
     copies.limitArrivals(isBehindSwitches() ? 0 : link.copyBytesPerSecond(now), now);
     peers.values().forEach(peer -> peer.keepConnected(dialer, now));
     boolean awaitsSeals =
-        closing && Math.floorMod(time.nowMs(), Epochs.LENGTH_MS) < budget.cutoffMs();
+        closing && Math.floorMod(time.nowMs(), Epochs.LENGTH_MS) < budget.schedule().cutoffMs();
     detector.setCostOfMoving(areEpochsLarge, isBetweenMerges(awaitsSeals));
     detector.judge(inTouch, starved, isBetweenMerges(closing), now);
     copies.setView(view());
@@ -595,6 +595,14 @@ public final class PeerMesh implements Connection.Listener {
   public boolean hasCurrentLog(String member) {
     return (member.equals(name) ? statements.own() : statements.lastOf(member)).getLog()
         == LinkState.Log.CURRENT;
+  }
+
+  /** Whether it is at work at this moment, in the view or not. */
+  public boolean isAwake(String member) {
+    return member.equals(name)
+        || (reaches(member)
+            && requireNonNull(peers.get(member)).quietForMs(clock.monotonicMs())
+                <= Statements.FRESH_MS);
   }
 
   public boolean reaches(String member) {

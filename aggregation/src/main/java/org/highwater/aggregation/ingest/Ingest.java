@@ -37,6 +37,7 @@ import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochSchedule;
 import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -98,7 +99,10 @@ public final class Ingest implements Connection.Listener {
   private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
 
   private final Consumer<StatsMessage> recentStats;
-  private final TimeBudget budget;
+
+  /** By the schedule that the last tick was given. */
+  private int cutoffMs;
+
   private final Clock clock;
   private final DownstreamSchedule schedule;
   private final DownstreamSender downstream;
@@ -154,7 +158,7 @@ public final class Ingest implements Connection.Listener {
     this.revocations = revocations;
     laterReceipts = new LaterReceipts(receipts);
     this.recentStats = recentStats;
-    this.budget = budget;
+    cutoffMs = budget.schedule().cutoffMs();
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
     incarnations = new Incarnations(mesh::totalSteadyMs);
@@ -265,9 +269,9 @@ public final class Ingest implements Connection.Listener {
    * so only those whose time has come are looked at, unless there is news for all.
    *
    * @param merging whether first answers are being merged
-   * @param cutoffMs from the close, when that begins if links are paced
    */
-  public void tick(boolean merging, int cutoffMs) {
+  public void tick(boolean merging, EpochSchedule epochSchedule) {
+    cutoffMs = epochSchedule.cutoffMs();
     if (wireVersion != mesh.greeting().getWireVersion()) {
       wireVersion = mesh.greeting().getWireVersion();
       refuseUnwelcome();
@@ -485,6 +489,7 @@ public final class Ingest implements Connection.Listener {
         .setHasSwitches(true)
         .setSwitches(SwitchSets.write(describedSwitches))
         .setKeepingUp(SwitchSets.write(table.keepingUp(now)))
+        .setBehind(SwitchSets.write(table.behind(now)))
         .addAllIncarnations(incarnations.takeNews(now));
     secondBest.describe(heartbeat);
   }
@@ -802,7 +807,7 @@ public final class Ingest implements Connection.Listener {
     onDated(session, status.getUnixMs());
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.time().nowMs();
-    session.noteLag(status.getBehindMs() - session.clockOffsetMs, budget.cutoffMs());
+    session.noteLag(status.getBehindMs() - session.clockOffsetMs, cutoffMs, mesh.time().nowMs());
     session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
     if (status.getHome()) {

@@ -43,7 +43,8 @@ final class SessionTable {
 
   private static final int FIRST_UNDELIVERED = 10;
   private static final int FIRST_UNANSWERED = 11;
-  private static final int COLUMNS = 12;
+  private static final int BEHIND_UNTIL_MS = 12;
+  private static final int COLUMNS = 13;
 
   private record Debt(long firstUndelivered, long firstUnanswered) {}
 
@@ -90,6 +91,7 @@ final class SessionTable {
       rows[row + HEARD_UNTIL_MS] = session.heardUntilMs();
       rows[row + KEEPING_UP_UNTIL_MS] =
           session.keepsUp() ? session.heardMs + TimeBudget.SILENCE_MS : Long.MIN_VALUE;
+      rows[row + BEHIND_UNTIL_MS] = session.behindUntilMs();
       rows[row + EPOCH_BYTES] = Math.clamp(status.getEpochBytes(), 0, Budgets.SEND_BUFFER_BYTES);
       rows[row + FIRST_UNDELIVERED] = session.firstUndelivered();
       rows[row + FIRST_UNANSWERED] = session.firstUnanswered();
@@ -181,6 +183,21 @@ final class SessionTable {
       }
     }
     return switches;
+  }
+
+  /**
+   * Those with their home here that are too far behind, as is any other collector of theirs here.
+   */
+  BitSet behind(long now) {
+    BitSet behind = new BitSet();
+    BitSet others = new BitSet();
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      if (now < rows[row + HEARD_UNTIL_MS] && rows[row + PLAN_AT_HOME] >= 0) {
+        (now < rows[row + BEHIND_UNTIL_MS] ? behind : others).set((int) rows[row + DEVICE]);
+      }
+    }
+    behind.andNot(others);
+    return behind;
   }
 
   /** Of the switches that are heard, and have their home here. */

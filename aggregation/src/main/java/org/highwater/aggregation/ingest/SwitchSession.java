@@ -23,11 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One switch's connection to this coordinator. */
 final class SwitchSession {
-  /** A switch that is further behind cannot catch up by the cutoff. */
-  private static final int KEEPING_UP_BEHIND_MS = 2_000;
-
-  /** One fault can span two cutoffs, so it takes three epochs to call a switch always late. */
-  private static final int ALWAYS_LATE_MS = 3 * Epochs.LENGTH_MS;
 
   final Connection connection;
   final Identity identity;
@@ -42,11 +37,11 @@ final class SwitchSession {
   long heardMs;
   long clockOffsetMs;
 
-  /** How far its measuring was behind the cluster's time, by its last status. */
-  private long lagMs;
+  /** Of its latest statuses, how many in a row have shown it too far behind to make a cutoff. */
+  private int statusesBehind = 1;
 
-  /** Since then every status has shown a lag with which it would miss the cutoff. */
-  private long tooLateSinceMs = Long.MAX_VALUE;
+  /** The deadline of the last epoch at whose close it was behind. */
+  private long missedUntilMs = Long.MIN_VALUE;
 
   /** The voters' time when its last status arrived; 0 if that was not known. */
   long statusVotersMs;
@@ -148,17 +143,28 @@ final class SwitchSession {
         + TimeBudget.SILENCE_MS;
   }
 
-  void noteLag(long newLagMs, int cutoffMs) {
-    lagMs = newLagMs;
-    tooLateSinceMs = lagMs < cutoffMs ? Long.MAX_VALUE : Math.min(tooLateSinceMs, heardMs);
+  /**
+   * @param lagMs how far its measuring is behind the cluster's time
+   */
+  void noteLag(long lagMs, int cutoffMs, long clusterMs) {
+    if (!keepsUp()) {
+      missedUntilMs =
+          heardMs + Epochs.startMs(Epochs.at(clusterMs)) + Epochs.DEADLINE_MS - clusterMs;
+    }
+    statusesBehind = lagMs < cutoffMs ? 0 : Math.min(2, statusesBehind + 1);
+  }
+
+  /** One status says too little, since a switch that was only paused catches up at once. */
+  boolean keepsUp() {
+    return statusesBehind < 2;
   }
 
   /**
-   * Whether first answers wait for it, unless it is silent. One that is always late, as with a slow
-   * clock, would delay every answer and be in none. A single timely status has it awaited again.
+   * Until then first answers do not wait for it. One that catches up after a close is awaited again
+   * only for the next: it has an uplink's backlog too, and the merge has begun without it.
    */
-  boolean keepsUp() {
-    return lagMs < KEEPING_UP_BEHIND_MS && tooLateSinceMs > heardMs - ALWAYS_LATE_MS;
+  long behindUntilMs() {
+    return keepsUp() ? missedUntilMs : heardUntilMs();
   }
 
   /** Whether it is still sending a backlog that reaches back to this epoch. */

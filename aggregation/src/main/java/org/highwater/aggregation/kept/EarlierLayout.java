@@ -5,20 +5,20 @@ import java.util.Set;
 import org.highwater.wire.message.MergeRequest;
 
 /**
- * Divides a revision's work as the epoch's first merge divided it. Each partition then has the same
- * buckets and the same reducer, so the {@link KeptCounts} serve.
+ * Divides a merge's work as the last one for the epoch's first answers divided it. Each partition
+ * then has the same buckets and the same reducer, so the {@link KeptCounts} serve.
  */
 public final class EarlierLayout {
   private EarlierLayout() {}
 
-  /** Call it once the revision has its participants and its queries. It may change nothing. */
-  public static void copy(MergeRequest first, MergeRequest.Builder revision) {
-    Set<Long> queries = new HashSet<>(revision.getQueriesList());
-    if (!revision.getExtension()
-        && first.getParticipantsList().equals(revision.getParticipantsList())
+  /** Call it once the later merge has its participants and its queries. It may change nothing. */
+  public static void copy(MergeRequest first, MergeRequest.Builder later) {
+    Set<Long> queries = new HashSet<>(later.getQueriesList());
+    if (!later.getExtension()
+        && first.getParticipantsList().equals(later.getParticipantsList())
         && queries.containsAll(first.getQueriesList())) {
-      revision.clearWeights().addAllWeights(first.getWeightsList());
-      revision.clearGuesses().addAllGuesses(first.getGuessesList());
+      later.clearWeights().addAllWeights(first.getWeightsList());
+      later.clearGuesses().addAllGuesses(first.getGuessesList());
     }
   }
 }

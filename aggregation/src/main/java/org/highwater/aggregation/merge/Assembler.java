@@ -470,6 +470,9 @@ final class Assembler {
         this::propose,
         decided -> {
           note("proposed");
+          if (!merge.released.isDone()) {
+            merge.send(merge.request.getInitiator(), merge.message(group, 0).setPrepared(true));
+          }
           decided
               .thenCombine(proposeWindows(), Integer::sum)
               .whenCompleteAsync(

@@ -267,9 +267,10 @@ public final class LocalMerge implements AutoCloseable {
     }
   }
 
-  /** Makes the next merge give revision 0 again, from the rows that are decoded already. */
+  /** Makes the next merge give revision 0 again, from the decoded rows and no kept counts. */
   public void forgetAnswers() {
     log.open(epoch, catalog);
+    participants.forEach(each -> each.kept.expire(Long.MAX_VALUE));
   }
 
   /** Of all different frames that were added. */

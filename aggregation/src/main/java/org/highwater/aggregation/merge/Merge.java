@@ -44,6 +44,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
@@ -153,6 +154,13 @@ final class Merge {
 
   List<String> participants() {
     return request.getParticipantsList();
+  }
+
+  /** How many it was given, at all participants together. */
+  int switches() {
+    return request.getSwitchesList().stream()
+        .mapToInt(ids -> SwitchSets.read(ids).cardinality())
+        .sum();
   }
 
   /** The last change of the fleet before the close, which all participants must know of. */

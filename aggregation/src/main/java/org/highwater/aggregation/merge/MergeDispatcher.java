@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -152,7 +153,7 @@ public final class MergeDispatcher {
 
   final Precombiner precombiner;
 
-  private final KeptCounts kept = new KeptCounts();
+  final KeptCounts kept = new KeptCounts();
   private final ScanGuesses guesses = new ScanGuesses();
   private final Host host;
   private final LongPredicate awaitsCopies;
@@ -346,12 +347,16 @@ public final class MergeDispatcher {
   }
 
   /**
-   * Proposes the answers that the epoch's provisional merge has made here, and will make.
+   * Proposes the answers that the epoch's provisional merges have made here, and will make.
    *
+   * @param most how many of the merges, from that with the most switches
    * @return whether there is such a merge
    */
-  public boolean releaseProvisional(long epoch) {
-    provisional(epoch).forEach(merge -> merge.released.complete(null));
+  public boolean releaseProvisional(long epoch, int most) {
+    provisional(epoch)
+        .sorted(Comparator.comparingInt(Merge::switches).reversed())
+        .limit(most)
+        .forEach(merge -> merge.released.complete(null));
     return provisional(epoch).findAny().isPresent();
   }
 

@@ -99,13 +99,7 @@ final class Scanner {
         .mapToObj(merge.rows.frames()::wholeContribution)
         .filter(contribution -> contribution != null && mayContribute.test(contribution))
         .forEach(given::add);
-    share =
-        given.size()
-            / Math.max(
-                1.0,
-                merge.request.getSwitchesList().stream()
-                    .mapToInt(ids -> SwitchSets.read(ids).cardinality())
-                    .sum());
+    share = given.size() / Math.max(1.0, merge.switches());
     // The busiest first, since time may run out for decoding them.
     merge.rows.queueFirst(
         given.stream().filter(merge.rows::isPending).sorted(Contribution.BUSIEST_FIRST).toList());
@@ -368,7 +362,9 @@ final class Scanner {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     RowScan rows = rowsOf(scan);
     ReadySets ready = precombiner.setsOf(merge.rows, measurement, place.partition());
-    if (ready == null || !ready.suit(scan, rows.senders())) {
+    if (ready == null
+        || !ready.suit(scan, rows.senders())
+        || kept.sent(merge.rows, merge.placeOf(scan, place.partition())) != null) {
       return DividedTask.done(List.of());
     }
     RowMark mark = RowMark.set(merge.rows, measurement);
@@ -404,7 +400,7 @@ final class Scanner {
     RowMark mark =
         RowMark.set(merge.rows, requireNonNull(merge.queries.get(scan.getQuery())).measurement());
     KeptCounts.Place place = merge.placeOf(scan, partition);
-    SentSketch earlier = merge.request.getRevision() ? kept.sketch(merge.rows, place) : null;
+    SentSketch earlier = kept.sketch(merge.rows, place);
     ByteString buckets =
         earlier != null && earlier.suits(scan, rows.senders())
             ? rows.sketchRest(scan, partition, earlier)
@@ -471,12 +467,9 @@ final class Scanner {
     }
     RowMark mark = RowMark.set(merge.rows, measurement);
     KeptCounts.Place place = merge.placeOf(scan, partition);
-    SentCounts earlier =
-        merge.request.getRevision() ? kept.sent(merge.rows, place) : earlyCounts.get(inMerge);
-    List<Long> held =
-        merge.request.getRevision()
-            ? candidates.getHeldBatchesList()
-            : List.of(merge.ownEarlyBatch());
+    SentCounts earlier = earlyCounts.getOrDefault(inMerge, kept.sent(merge.rows, place));
+    List<Long> held = new ArrayList<>(candidates.getHeldBatchesList());
+    held.add(merge.ownEarlyBatch());
     Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
     List<Part.Builder> parts = new ArrayList<>();
     BitSet partBuckets = new BitSet();

@@ -1,16 +1,20 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 
 /**
  * Decides which switches an epoch's first answers wait for: those that were heard lately and are
  * keeping up, less a few {@linkplain SlowSwitches slow} ones and those of a {@linkplain LostSites
- * lost site}. So neither a dead switch nor a small slow one delays anything. No other class decides
- * this.
+ * lost site}. So no dead switch delays anything, nor one that is too far behind, nor a small slow
+ * one. No other class decides this.
  */
 public final class ExpectedSwitches {
   /**
@@ -28,10 +32,12 @@ public final class ExpectedSwitches {
   private final SlowSwitches slow;
   private final LostSites lostSites;
   private final IntFunction<BitSet> keepingUp;
+  private final Supplier<BitSet> behind;
 
   /**
    * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
    *     ms
+   * @param behind the switches that their homes find too far behind for the epoch that is due
    */
   public ExpectedSwitches(
       PeerMesh mesh,
@@ -39,7 +45,9 @@ public final class ExpectedSwitches {
       EpochWatermark watermark,
       SlowSwitches slow,
       LostSites lostSites,
-      IntFunction<BitSet> keepingUp) {
+      IntFunction<BitSet> keepingUp,
+      Supplier<BitSet> behind) {
+    this.behind = behind;
     this.slow = slow;
     this.lostSites = lostSites;
     this.mesh = mesh;
@@ -52,13 +60,46 @@ public final class ExpectedSwitches {
   BitSet awaited(long epoch, Catalog catalog, BitSet available) {
     BitSet awaited = catalog.enrolled().toBitSet();
     if (hasHadTimeToHear(catalog)) {
-      awaited.and(keepingUp.apply(TimeBudget.EXPIRY_MS));
+      BitSet heard = keepingUp.apply(TimeBudget.EXPIRY_MS);
+      heard.andNot(tooFarBehindFor(epoch, catalog));
+      heard.or(heldOutsideTheView(epoch, catalog));
+      awaited.and(heard);
     }
     awaited.andNot(lostSites.switches());
     awaited.andNot(slow.notWorthWaitingFor(epoch, awaited, catalog));
     awaited.andNot(locations.excused(epoch));
     awaited.andNot(available);
     return awaited;
+  }
+
+  /** A new set of the switches that the epoch's first answers will most likely do without. */
+  public BitSet likelyLeftOut(long epoch, Catalog catalog) {
+    BitSet switches = slow.likelyLeftOut(epoch, catalog);
+    switches.or(tooFarBehindFor(epoch, catalog));
+    return switches;
+  }
+
+  /** If many are behind, the cause is not their own, and they will catch up together. */
+  private BitSet tooFarBehindFor(long epoch, Catalog catalog) {
+    return isDue(epoch) && !areMany(behind.get(), catalog) ? behind.get() : new BitSet();
+  }
+
+  /** A switch that has delivered has no more to say, though its home may only have stalled. */
+  private BitSet heldOutsideTheView(long epoch, Catalog catalog) {
+    List<String> absent =
+        catalog.aggregators().stream()
+            .map(Member::name)
+            .filter(each -> isDue(epoch) && !mesh.view().contains(each))
+            .toList();
+    return absent.isEmpty() ? new BitSet() : locations.whole(epoch, absent);
+  }
+
+  private boolean isDue(long epoch) {
+    return mesh.time().nowMs() < Epochs.closeMs(epoch) + Epochs.DEADLINE_MS;
+  }
+
+  private static boolean areMany(BitSet switches, Catalog catalog) {
+    return switches.cardinality() > Math.max(2, catalog.enrolled().size() / MANY_ONE_IN);
   }
 
   /**
@@ -84,16 +125,15 @@ public final class ExpectedSwitches {
     return switches;
   }
 
-  /** Whether many of these have not even delivered the epoch before. */
-  boolean areManyAnEpochBehind(BitSet awaited, long epoch, Catalog catalog) {
-    if (catalog.plan().entriesIn(epoch - 1).findAny().isEmpty()) {
+  /** Whether many that are keeping up have not delivered an epoch that is past its deadline. */
+  boolean haveManyYetToDeliver(long epoch, Catalog catalog) {
+    if (catalog.plan().entriesIn(epoch).findAny().isEmpty()) {
       return false;
     }
     // An epoch whose answers have every switch is no longer held, so both sources are needed.
-    BitSet behind = awaited(epoch - 1, catalog, locations.whole(epoch - 1, mesh.view().members()));
-    behind.andNot(watermark.contributors(catalog, epoch - 1));
-    behind.and(awaited);
-    return behind.cardinality() > Math.max(2, catalog.enrolled().size() / MANY_ONE_IN);
+    BitSet lacking = awaited(epoch, catalog, locations.whole(epoch, mesh.view().members()));
+    lacking.andNot(watermark.contributors(catalog, epoch));
+    return areMany(lacking, catalog);
   }
 
   /** Whether some coordinator has heard one of these a moment ago. */

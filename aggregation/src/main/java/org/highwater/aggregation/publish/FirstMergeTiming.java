@@ -1,32 +1,43 @@
 package org.highwater.aggregation.publish;
 
+import static java.util.function.Predicate.not;
+
 import java.util.BitSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.EpochSchedule;
+import org.highwater.core.time.EpochSchedule.Links;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when the merges of an epoch's first answers begin, by the {@link TimeBudget}. */
-final class FirstMergeTiming {
+/**
+ * Decides when the merges of an epoch's first answers begin, and owns the {@link EpochSchedule}
+ * that all parts of this coordinator follow.
+ */
+public final class FirstMergeTiming {
   /**
    * After an outage, switches get this long to send what they kept of the overdue epochs. A full
    * uplink sends one epoch in that time.
    */
   private static final int BACKLOG_MS = 5_000;
 
-  /** Such merges vary by a factor of two, so the slowest of a few is allowed for. */
-  private static final int TIMED_MERGES = 3;
-
-  /** A minute. */
-  private static final int REMEMBERED_EPOCHS = 12;
-
   private final TimeBudget budget;
   private final PeerMesh mesh;
   private final ReportLocations locations;
   private final ExpectedSwitches expected;
+  private final Function<String, BitSet> homes;
+  private EpochSchedule schedule;
+
+  private List<String> lastView = List.of();
+
+  /** The last in which the view lost an aggregator. */
+  private long epochOfLoss;
 
   /** How many switches of the last closed epoch the view has whole. */
   private int whole;
@@ -39,15 +50,46 @@ final class FirstMergeTiming {
    */
   private final NavigableMap<Long, Long> backlogSinceMs = new TreeMap<>();
 
-  /** By large epoch, how long the last merges that began at the cutoff took. */
-  private final NavigableMap<Long, Integer> mergesMs = new TreeMap<>();
-
-  FirstMergeTiming(
-      TimeBudget budget, PeerMesh mesh, ReportLocations locations, ExpectedSwitches expected) {
+  /**
+   * @param homes by aggregator, the switches whose home it is, or was when lately heard
+   */
+  public FirstMergeTiming(
+      TimeBudget budget,
+      PeerMesh mesh,
+      ReportLocations locations,
+      ExpectedSwitches expected,
+      Function<String, BitSet> homes) {
     this.budget = budget;
     this.mesh = mesh;
     this.locations = locations;
     this.expected = expected;
+    this.homes = homes;
+    schedule = budget.schedule();
+  }
+
+  /**
+   * The schedule follows the round trip and the state of the links from one epoch's deadline to the
+   * next close, and then stands. Heartbeats carry both, so coordinators that hear each other have
+   * the same.
+   */
+  public void tick(Catalog catalog) {
+    long open = Epochs.at(mesh.time().nowMs());
+    if (sinceCloseMs(open - 1) >= Epochs.DEADLINE_MS) {
+      schedule = budget.schedule(linksAfter(open - 1, catalog));
+    }
+    epochOfLoss = mesh.view().members().containsAll(lastView) ? epochOfLoss : open;
+    lastView = mesh.view().members();
+  }
+
+  private Links linksAfter(long epoch, Catalog catalog) {
+    if (!mesh.areLinksPaced()) {
+      return Links.AMPLE;
+    }
+    return expected.haveManyYetToDeliver(epoch, catalog) ? Links.OVERFULL : Links.PACED;
+  }
+
+  public EpochSchedule schedule() {
+    return schedule;
   }
 
   /** A new set of the switches that the epoch's first answers wait for. */
@@ -55,9 +97,12 @@ final class FirstMergeTiming {
     return expected.awaited(epoch, catalog, new BitSet());
   }
 
-  /** Returns null if it is not time yet. */
-  @Nullable Trigger trigger(long epoch, Catalog catalog, BitSet available) {
-
+  /**
+   * Returns null if it is not time yet.
+   *
+   * @param available the switches that these aggregators have whole
+   */
+  @Nullable Trigger trigger(long epoch, Catalog catalog, BitSet available, List<String> among) {
     long steadyMs = mesh.sinceOutageMs();
     BitSet awaited = expected.awaited(epoch, catalog, available);
     if (awaited.isEmpty() && !available.isEmpty()) {
@@ -66,9 +111,29 @@ final class FirstMergeTiming {
     if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
       return hasWaitedForBacklog(epoch, steadyMs) ? Trigger.OVERDUE : null;
     }
-    int cutoffMs = Math.min(cutoffMs(epoch, catalog, awaited), cutoffForSlowMergesMs(epoch));
+    // A switch that has lost its home has the next epoch's uplink to make up too.
+    boolean hasLoss =
+        epochOfLoss >= epoch - 1
+            && (expected.isAnySending(awaited) || isAnyOutside(among, awaited, epoch, catalog));
+    int waitMs = hasLoss ? schedule.lastMergeMs() : schedule.cutoffMs();
+    return Math.min(steadyMs, sinceCloseMs(epoch)) >= waitMs ? Trigger.CUTOFF : null;
+  }
 
-    return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
+  /**
+   * Whether an aggregator that may only have stalled can still bring switches that these lack.
+   * Answers that are at hand are then held back until the last resort.
+   */
+  boolean awaitsAnother(long epoch, Catalog catalog, BitSet available, List<String> among) {
+    return sinceCloseMs(epoch) < Epochs.DEADLINE_MS
+        && isAnyOutside(among, expected.awaited(epoch, catalog, available), epoch, catalog);
+  }
+
+  /** Whether another aggregator is the home of one of the switches, or has its report. */
+  private boolean isAnyOutside(List<String> among, BitSet switches, long epoch, Catalog catalog) {
+    List<String> others =
+        catalog.aggregators().stream().map(Member::name).filter(not(among::contains)).toList();
+    return others.stream().map(homes).anyMatch(switches::intersects)
+        || locations.whole(epoch, others).intersects(switches);
   }
 
   /**
@@ -86,49 +151,12 @@ final class FirstMergeTiming {
         || steadyMs >= (waitedMs < BACKLOG_MS ? BACKLOG_MS : ExpectedSwitches.RECONNECT_MS);
   }
 
-  private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
-    if (mesh.areLinksPaced()) {
-      return expected.areManyAnEpochBehind(awaited, epoch, catalog)
-          ? budget.overfullCutoffMs()
-          : budget.pacedCutoffMs();
-    }
-    int lost = catalog.aggregators().size() - mesh.view().members().size();
-    return lost > 0 && !isLarge(epoch) && expected.isAnySending(awaited)
-        ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
-        : budget.cutoffMs();
-  }
-
-  /**
-   * Takes the time from a large epoch's cutoff until its answers were committed. One that no cutoff
-   * could have made up for says only that something else failed.
-   */
-  void noteMergeAfterCutoff(long epoch, long tookMs) {
-    if (tookMs <= Epochs.DEADLINE_MS - budget.earliestCutoffMs()) {
-      mergesMs.put(epoch, (int) tookMs);
-    }
-    if (mergesMs.size() > TIMED_MERGES) {
-      mergesMs.pollFirstEntry();
-    }
-  }
-
-  /**
-   * A large epoch has no last resort, so only its cutoff can keep the deadline when the machines
-   * that are left merge more slowly than was budgeted.
-   */
-  private int cutoffForSlowMergesMs(long epoch) {
-    return mergesMs.tailMap(epoch - REMEMBERED_EPOCHS).values().stream()
-        .filter(_ -> isLarge(epoch))
-        .mapToInt(budget::cutoffBeforeMergeMs)
-        .min()
-        .orElse(Integer.MAX_VALUE);
-  }
-
   /**
    * 0 where no deadline holds, or it is out of reach: a whole answer then matters more. A large
    * epoch gives up switches only so as to end before the next one closes.
    */
   int timeToDecodeMs(long epoch) {
-    long leftMs = budget.lastResortMs(0) - sinceCloseMs(epoch);
+    long leftMs = schedule.lastResortMs() - sinceCloseMs(epoch);
     return leftMs <= 0 || mesh.sinceOutageMs() < sinceCloseMs(epoch)
         ? 0
         : (int)
@@ -149,25 +177,30 @@ final class FirstMergeTiming {
         MovedReports.areFew(moved.cardinality(), catalog)
             && moved.stream().allMatch(awaited::get)
             && !mesh.areLinksPaced()
-            && sinceCloseMs(epoch) < budget.cutoffMs();
+            && sinceCloseMs(epoch) < schedule.cutoffMs();
     return TimeBudget.HEARTBEAT_MS + (arePassedOn ? budget.roundTripMs() : 0);
   }
 
-  /** Whether the seals have stopped coming, and the cutoff is still ahead. */
-  boolean hasTimeForProvisionalMerge(long epoch, BitSet available) {
+  /**
+   * Whether the seals have stopped coming. A large epoch has no other last resort, so its first
+   * waits for * that only until the time of the fallback.
+   */
+  boolean isTimeForProvisionalMerge(long epoch, BitSet available, boolean isFirst) {
     long nowMs = mesh.time().nowMs();
     if (available.cardinality() != whole || wholeSinceMs < Epochs.closeMs(epoch)) {
       whole = available.cardinality();
       wholeSinceMs = nowMs;
     }
+    boolean isQuiet =
+        nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS
+            && sinceCloseMs(epoch) >= schedule.quietMs();
     return whole > 0
-        && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS
-        && sinceCloseMs(epoch) >= budget.earliestCutoffMs()
-        && sinceCloseMs(epoch) < Math.min(budget.cutoffMs(), mesh.sinceOutageMs());
+        && (isQuiet || (isFirst && isLarge(epoch) && sinceCloseMs(epoch) >= schedule.fallbackMs()))
+        && sinceCloseMs(epoch) < Math.min(schedule.lastMergeMs(), mesh.sinceOutageMs());
   }
 
   boolean isLarge(long epoch) {
-    return locations.isLarge(epoch, mesh.view().members());
+    return locations.isLarge(epoch);
   }
 
   private long sinceCloseMs(long epoch) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.merge.SoloMerge;
@@ -17,6 +18,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.EpochSchedule;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.slf4j.Logger;
@@ -28,10 +30,10 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>A provisional merge has nearly every switch, so its answers go ahead of all these. A
- * {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
- * percent of the switches, delay the merge, and make a revision necessary, whose load then makes
- * the next epoch late too.
+ * <p>A provisional merge has more switches, so its answers go ahead of all these, the fullest
+ * first. A {@linkplain ReportLocations#isLarge large} epoch has only those: the others would have a
+ * few percent of the switches, delay the merge, and make a revision necessary, whose load then
+ * makes the next epoch late too.
  *
  * <p>As a rule the log's leader goes first, since its proposal has the shortest way, and then the
  * others seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator
@@ -61,7 +63,7 @@ public final class LastResort {
   private record Done() implements State {}
 
   private final MergeDispatcher.Host host;
-  private final TimeBudget budget;
+  private final Supplier<EpochSchedule> schedules;
   private final PeerMesh mesh;
   private final MergeDispatcher merges;
   private final ReportLocations locations;
@@ -86,14 +88,14 @@ public final class LastResort {
    */
   public LastResort(
       MergeDispatcher.Host host,
-      TimeBudget budget,
+      Supplier<EpochSchedule> schedules,
       PeerMesh mesh,
       MergeDispatcher merges,
       ReportLocations locations,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
-    this.budget = budget;
+    this.schedules = schedules;
     this.mesh = mesh;
     this.merges = merges;
     this.locations = locations;
@@ -121,7 +123,8 @@ public final class LastResort {
     long clusterMs = host.clusterTimeMs().getAsLong();
     follow(clusterMs, inTouch, now);
     long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
-    int momentMs = budget.lastResortMs(mesh.commitAllowanceMs());
+    EpochSchedule schedule = schedules.get();
+    int momentMs = schedule.lastResortMs() - mesh.commitAllowanceMs();
 
     // An epoch that closed in an outage has no deadline, and is better answered whole. Nor could a
     // node that was out of touch be sure to know the epoch's queries and lists.
@@ -137,7 +140,12 @@ public final class LastResort {
       moveTo(new Done());
       return;
     }
-    if (state instanceof Watching && locations.isLarge(epoch, mesh.view().members())) {
+    if (state instanceof Watching && locations.isLarge(epoch)) {
+      if (sinceCloseMs >= momentMs) {
+        boolean isLastTurn =
+            sinceCloseMs - momentMs >= schedule.lastProposalMs() - schedule.lastResortMs();
+        merges.releaseProvisional(epoch, isLastTurn ? Integer.MAX_VALUE : 1);
+      }
       return;
     }
     List<PlannedQuery> lacking = catalog.plan().activeIn(epoch).stream().filter(lacks).toList();
@@ -149,7 +157,7 @@ public final class LastResort {
     if (state instanceof Preparing preparing) {
       preparing.solo().scan();
       // After an election, the answers of a merge that waited for the log go first.
-      if (now - outOfTouchMs > budget.commitMs()) {
+      if (now - outOfTouchMs > schedule.commitMs()) {
         long workedMs = now - preparing.sinceMs();
         long overdueMs = Math.min(sinceCloseMs - momentMs, workedMs - TimeBudget.SOLO_MERGE_MS / 3);
         propose(preparing, lacking, overdueMs, clusterMs);
@@ -191,14 +199,15 @@ public final class LastResort {
     if (overdueMs < 0) {
       return;
     }
+    int most = overdueMs < TimeBudget.LAST_RESORT_TURN_MS ? 1 : Integer.MAX_VALUE;
     int turnsOfProvisional =
-        !merges.releaseProvisional(epoch) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
+        !merges.releaseProvisional(epoch, most) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
     int waitMs =
         Math.max(turn(from.catalog()), turnsOfProvisional) * TimeBudget.LAST_RESORT_TURN_MS;
     // The leader's proposal needs no trip to the leader, so a merge's last steps can have that
     // time.
     if (host.log().isLeader(host.name()) && merges.isNearlyDone(epoch, mesh.view().members())) {
-      waitMs += budget.roundTripMs() / 2;
+      waitMs += schedules.get().roundTripMs() / 2;
     }
     if (overdueMs < waitMs) {
       return;

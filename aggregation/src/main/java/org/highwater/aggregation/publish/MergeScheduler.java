@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.kept.EarlierLayout;
 import org.highwater.aggregation.merge.MergeDispatcher;
@@ -28,13 +29,13 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.EpochSchedule;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Release;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,10 +50,10 @@ import org.slf4j.LoggerFactory;
  * switch that will not come in time, and withdraws it if it would lack a switch that does. A few
  * {@link MovedReports} are brought to it instead.
  *
- * <p>On starved processors, a merge that goes on only at the cutoff is too slow for the deadline.
- * So while a small epoch waits for its last switches, one <em>provisional</em> merge makes answers
- * over the others and holds them back. They are proposed at the cutoff if no switch has come since,
- * and else only by the {@link LastResort}.
+ * <p>A merge that goes on only at the cutoff has no time for a stall or for starved processors. So
+ * while an epoch waits for its last switches, a <em>provisional</em> merge makes answers over the
+ * others and holds them back. They are proposed when the wait ends if no switch has come since.
+ * Otherwise the next merge builds on their counts, and only the {@link LastResort} proposes them.
  *
  * <p>There is one rule for recovery: if a participant fails or leaves the view, another merge is
  * started for the answers that are still missing. The first is left to run. It costs nothing while
@@ -123,7 +124,9 @@ public final class MergeScheduler {
     long checkedPlan = -1;
 
     boolean isRevision;
-    boolean beganAtCutoff;
+
+    /** While it is provisional, the groups whose answers are made. */
+    final BitSet preparedGroups = new BitSet();
 
     /** By query, the revision that it makes of each window. */
     final Map<Long, Integer> windows = new HashMap<>();
@@ -139,6 +142,14 @@ public final class MergeScheduler {
       this.shares = shares;
       this.reports = reports;
     }
+
+    boolean isPrepared() {
+      return preparedGroups.cardinality() == MergeDispatcher.GROUPS;
+    }
+
+    boolean hasAll(BitSet switches) {
+      return includes(reports.switches(), switches);
+    }
   }
 
   private static final class EpochState {
@@ -150,8 +161,6 @@ public final class MergeScheduler {
 
     /** The view in which a standing merge was last requested. */
     List<String> stoodIn = List.of();
-
-    boolean hadProvisionalMerge;
 
     /** The last one for its first answers. */
     MergeRequest firstRequest = MergeRequest.getDefaultInstance();
@@ -200,12 +209,11 @@ public final class MergeScheduler {
    */
   public MergeScheduler(
       MergeDispatcher.Host host,
-      TimeBudget budget,
+      FirstMergeTiming timing,
       PeerMesh mesh,
       MergeDispatcher merges,
       ReportLocations locations,
       EpochWatermark watermark,
-      ExpectedSwitches expected,
       RevisionTiming revisions,
       Function<String, BitSet> homes,
       SplittableRandom random,
@@ -216,7 +224,7 @@ public final class MergeScheduler {
     this.locations = locations;
     this.watermark = watermark;
     this.revisions = revisions;
-    timing = new FirstMergeTiming(budget, mesh, locations, expected);
+    this.timing = timing;
     movedReports = new MovedReports(host, mesh, locations, merges);
     this.homes = homes;
     this.random = random;
@@ -242,14 +250,19 @@ public final class MergeScheduler {
     epochs
         .subMap(lastClosed - 1, lastClosed)
         .values()
-        .forEach(state -> provisional(state).ifPresent(attempt -> end(state, attempt)));
+        .forEach(state -> provisional(state).forEach(attempt -> end(state, attempt)));
     lastLargeEpoch = timing.isLarge(lastClosed) ? lastClosed : lastLargeEpoch;
     movedReports.passOn(lastClosed, catalog);
     mesh.setEpochsLarge(lastLargeEpoch >= lastClosed - 1);
     // A node that has ceased to be the first still sees its own merges through.
     epochs
         .subMap(lastClosed, true, lastClosed + 1, true)
-        .forEach((epoch, state) -> watchStanding(epoch, state, catalog, now));
+        .forEach(
+            (epoch, state) -> {
+              provisional(state)
+                  .forEach(attempt -> watchProvisional(epoch, state, attempt, catalog, now));
+              watchStanding(epoch, state, catalog, now);
+            });
     if (!isFirst()) {
       return;
     }
@@ -327,11 +340,12 @@ public final class MergeScheduler {
     }
     boolean isPressing = !isQuiet() || sinceCloseMs(lastClosed) < mesh.sinceOutageMs();
     if (isPressing && mayMerge(epoch, state, now)) {
-      BitSet available = available(epoch, mesh.view().members(), catalog);
+      List<String> view = mesh.view().members();
+      BitSet available = available(epoch, view, catalog);
       List<PlannedQuery> windows =
           unanswered(epoch, catalog).stream().filter(each -> each.query().hasWindow()).toList();
       if (!windows.isEmpty()
-          && (timing.trigger(epoch, catalog, available) != null
+          && (timing.trigger(epoch, catalog, available, view) != null
               || mesh.sinceOutageMs() >= ExpectedSwitches.RECONNECT_MS)) {
         start(epoch, state, Trigger.OVERDUE, windows, new Reports(available), epoch - 1, now);
       }
@@ -348,10 +362,11 @@ public final class MergeScheduler {
   /**
    * A participant that was held up for a moment stays out of the view for seconds, and still does
    * its part. A second merge of a large epoch would lack its switches, and starve the first one.
+   * After the cutoff there is no time to find that out.
    */
   private boolean hasLargeMergeAtWork(long epoch) {
     return epoch == lastLargeEpoch
-        && sinceCloseMs(epoch) < Epochs.LENGTH_MS
+        && sinceCloseMs(epoch) < timing.schedule().cutoffMs()
         && merges.isMerging(epoch, mesh.aggregatorsAtWork());
   }
 
@@ -405,8 +420,8 @@ public final class MergeScheduler {
         || mergesALargeEpoch;
   }
 
-  private static Optional<Attempt> provisional(EpochState state) {
-    return state.attempts.stream().filter(each -> each.stage == Stage.PROVISIONAL).findAny();
+  private static List<Attempt> provisional(EpochState state) {
+    return state.attempts.stream().filter(each -> each.stage == Stage.PROVISIONAL).toList();
   }
 
   /** The oldest merge that is to give answers, and whose participants are all in the view. */
@@ -498,43 +513,78 @@ public final class MergeScheduler {
 
   private void considerFirstAnswers(
       long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
-    Trigger trigger = timing.trigger(epoch, catalog, available);
-    Attempt prepared = prepared(state, available);
-    if (trigger != null && prepared != null) {
-      release(epoch, prepared, trigger, now);
-    } else if (trigger != null) {
+    Trigger trigger = timing.trigger(epoch, catalog, available, mesh.view().members());
+    if (trigger != null && !isLeftToProvisional(epoch, state, available)) {
       List<PlannedQuery> queries = unanswered(epoch, catalog);
       start(epoch, state, trigger, queries, new Reports(available), epoch - 1, now);
-    } else if (sinceCloseMs(epoch) < Epochs.DEADLINE_MS
+    } else if (trigger == null
+        && sinceCloseMs(epoch) < Epochs.DEADLINE_MS
         && !state.stoodIn.equals(mesh.view().members())) {
       // Part of a merge is done in vain when it is withdrawn, so now each view gets only one.
       stand(epoch, state, catalog, available, now);
     }
   }
 
-  /** The provisional merge, if it has exactly these switches and can end. */
-  private @Nullable Attempt prepared(EpochState state, BitSet available) {
-    return provisional(state)
-        .filter(each -> each.reports.switches().equals(available) && isInView(each))
-        .orElse(null);
+  /** Whether a provisional merge that can end has all these switches, or needs all processors. */
+  private boolean isLeftToProvisional(long epoch, EpochState state, BitSet available) {
+    return provisional(state).stream()
+        .filter(this::isInView)
+        .anyMatch(
+            each -> each.hasAll(available) || (epoch == lastLargeEpoch && !each.isPrepared()));
   }
 
-  /** A large epoch has no processors to spare for a merge that may be in vain. */
   private void considerProvisional(long epoch, Catalog catalog, long now) {
     EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
     List<String> view = mesh.view().members();
-    if (state.hadProvisionalMerge
-        || epoch == lastLargeEpoch
+    if (now < state.restUntilMs
         || !watermark.isClosing(mesh.time().nowMs())
         || merges.isMerging(epoch, view)
+        || hasLargeMergeAtWork(epoch)
         || viable(state).filter(each -> each.stage == Stage.RUNNING).isPresent()) {
       return;
     }
     BitSet available = available(epoch, view, catalog);
-    if (timing.hasTimeForProvisionalMerge(epoch, available) && lacksAnswers(epoch, catalog)) {
-      state.hadProvisionalMerge = true;
+    List<Attempt> earlier = provisional(state).stream().filter(this::isInView).toList();
+    if (timing.isTimeForProvisionalMerge(epoch, available, earlier.isEmpty())
+        && earlier.stream().allMatch(each -> each.isPrepared() && !each.hasAll(available))
+        && lacksAnswers(epoch, catalog)) {
+
       List<PlannedQuery> queries = unanswered(epoch, catalog);
       start(epoch, state, Trigger.PROVISIONAL, queries, new Reports(available), epoch - 1, now);
+    }
+  }
+
+  /**
+   * Its participants had its switches whole when it began. So it is released even if one of them is
+   * out of the view, which then does its part when it wakes.
+   */
+  private void watchProvisional(
+      long epoch, EpochState state, Attempt attempt, Catalog catalog, long now) {
+    List<String> among = viewWith(attempt);
+    BitSet available = available(epoch, among, catalog);
+    Trigger trigger = timing.trigger(epoch, catalog, available, among);
+    EpochSchedule schedule = timing.schedule();
+    if (attempt.hasAll(available)) {
+      if (trigger != null && !timing.awaitsAnother(epoch, catalog, available, among)) {
+        viable(state)
+            .filter(each -> each.stage == Stage.STANDING && isInView(attempt))
+            .ifPresent(each -> end(state, each));
+        release(epoch, attempt, trigger, now);
+      }
+    } else if (provisional(state).stream()
+        .anyMatch(
+            each ->
+                each.isPrepared()
+                    && !attempt.hasAll(each.reports.switches())
+                    && each.hasAll(attempt.reports.switches()))) {
+      end(state, attempt);
+    } else if (epoch == lastLargeEpoch && !attempt.isPrepared()) {
+      if (!isInView(attempt)
+          || (trigger == Trigger.COMPLETE && sinceCloseMs(epoch) < schedule.cutoffMs())) {
+        end(state, attempt);
+      } else if (sinceCloseMs(epoch) >= schedule.lastMergeMs()) {
+        release(epoch, attempt, Trigger.CUTOFF, now);
+      }
     }
   }
 
@@ -570,16 +620,40 @@ public final class MergeScheduler {
   }
 
   /**
-   * One that has lost a participant is left standing. It cannot end without all its awaited
-   * switches, so it gives whole answers or none.
+   * A standing merge that has lost a participant cannot end without all its awaited switches, so it
+   * gives whole answers or none. If that one wakes, it is released only with all that any has.
    */
+  private void watchLeftStanding(long epoch, Attempt attempt, Catalog catalog, long now) {
+    List<String> among = viewWith(attempt);
+    BitSet available = available(epoch, among, catalog);
+    Trigger trigger = timing.trigger(epoch, catalog, available, among);
+    if (trigger != null
+        && attempt.shares.participants().stream().allMatch(mesh::isAwake)
+        && includes(attempt.shares.delivered(), available)) {
+      release(epoch, attempt, trigger, now);
+    }
+  }
+
+  private List<String> viewWith(Attempt attempt) {
+    return Stream.concat(mesh.view().members().stream(), attempt.shares.participants().stream())
+        .distinct()
+        .toList();
+  }
+
   private void watchStanding(long epoch, EpochState state, Catalog catalog, long now) {
+    for (Attempt each : List.copyOf(state.attempts)) {
+      if (each.stage == Stage.STANDING && !isInView(each) && sinceCloseMs(epoch) >= 0) {
+        watchLeftStanding(epoch, each, catalog, now);
+      }
+    }
     Attempt attempt = viable(state).orElse(null);
     if (attempt == null || attempt.stage != Stage.STANDING) {
       return;
     }
-    BitSet available = available(epoch, mesh.view().members(), catalog);
-    Trigger trigger = sinceCloseMs(epoch) < 0 ? null : timing.trigger(epoch, catalog, available);
+    List<String> view = mesh.view().members();
+    BitSet available = available(epoch, view, catalog);
+    Trigger trigger =
+        sinceCloseMs(epoch) < 0 ? null : timing.trigger(epoch, catalog, available, view);
     BitSet needed = timing.expected(epoch, catalog);
     if (trigger != null) {
       needed.and(available);
@@ -597,12 +671,14 @@ public final class MergeScheduler {
       return;
     }
     // A switch that had no home at the request is in no share, though its report may be whole.
+    boolean hasOldQueries = trigger == null && !asksTheRightQueries(epoch, attempt, catalog);
     boolean suits =
         isDelivered
             && includes(attempt.shares.switches(), available)
-            && includes(attempt.awaited, needed)
-            && (trigger != null || asksTheRightQueries(epoch, attempt, catalog));
-    if (!suits || (trigger != null && prepared(state, available) != null)) {
+            && includes(attempt.awaited, needed);
+    if (hasOldQueries || !suits) {
+      // A cancel can be committed just after the close, and that does not recur.
+      state.stoodIn = hasOldQueries ? List.of() : state.stoodIn;
       LOG.debug(
           "Withdrew the merge of epoch {} at {} ms: {} switches moved, {} awaited of {} needed",
           epoch,
@@ -611,7 +687,7 @@ public final class MergeScheduler {
           attempt.awaited.cardinality(),
           needed.cardinality());
       end(state, attempt);
-    } else if (trigger != null) {
+    } else if (trigger != null && !isLeftToProvisional(epoch, state, available)) {
       release(epoch, attempt, trigger, now);
     }
   }
@@ -619,7 +695,6 @@ public final class MergeScheduler {
   private void release(long epoch, Attempt attempt, Trigger trigger, long now) {
     attempt.stage = Stage.RUNNING;
     attempt.startedMs = now;
-    attempt.beganAtCutoff = trigger == Trigger.CUTOFF;
     count(trigger);
     Release.Builder release = Release.newBuilder().setWithinMs(timing.timeToDecodeMs(epoch));
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRelease(release));
@@ -711,7 +786,6 @@ public final class MergeScheduler {
     attempt.queries = queries;
     attempt.stage = trigger == Trigger.PROVISIONAL ? Stage.PROVISIONAL : Stage.RUNNING;
     attempt.isRevision = trigger == Trigger.REVISION || isExtension;
-    attempt.beganAtCutoff = trigger == Trigger.CUTOFF;
     count(trigger);
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
@@ -762,9 +836,8 @@ public final class MergeScheduler {
         request.setFollowsEpoch(earlier).putFollowsRevisions(query.number(), awaited);
       }
     }
-    if (attempt.isRevision) {
-      EarlierLayout.copy(state.firstRequest, request);
-    } else {
+    EarlierLayout.copy(state.firstRequest, request);
+    if (!attempt.isRevision) {
       state.firstRequest = request.build();
     }
     LOG.debug(
@@ -800,7 +873,9 @@ public final class MergeScheduler {
     return sent;
   }
 
-  /** Takes a participant's word that it has proposed a group's answers, or has failed. */
+  /**
+   * Takes a participant's word that it has prepared or proposed a group's answers, or has failed.
+   */
   public void onOutcome(MergeMessage message) {
     if (message.hasFailed()) {
       abandon(attempt -> attempt.id == message.getMerge());
@@ -809,7 +884,11 @@ public final class MergeScheduler {
     epochs.forEach(
         (epoch, state) -> {
           for (Attempt attempt : List.copyOf(state.attempts)) {
-            if (attempt.id == message.getMerge()) {
+            if (attempt.id != message.getMerge()) {
+              continue;
+            }
+            attempt.preparedGroups.set(message.getGroup());
+            if (message.hasProposed()) {
               attempt.answers += message.getProposed();
               state.planVersions.addAll(message.getPlanVersionsList());
               finishIfLast(epoch, state, attempt);
@@ -829,9 +908,6 @@ public final class MergeScheduler {
       count(Trigger.COMPLETE);
     } else {
       durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
-    }
-    if (attempt.beganAtCutoff && epoch == lastLargeEpoch) {
-      timing.noteMergeAfterCutoff(epoch, now - attempt.startedMs);
     }
 
     // A merge of first answers may have left switches out for lack of time, and been overtaken.

@@ -210,11 +210,11 @@ public final class ReportLocations {
   }
 
   /**
-   * Whether one of these has more of the epoch than it could merge alone. Such an epoch's merge
+   * Whether some coordinator has more of the epoch than it could merge alone. Such an epoch's merge
    * needs all the processors, so anything that is tried beside it only makes it late.
    */
-  boolean isLarge(long epoch, List<String> coordinators) {
-    return coordinators.stream().anyMatch(each -> heldBy(each, epoch).getLarge());
+  boolean isLarge(long epoch) {
+    return epochs.getOrDefault(epoch, Map.of()).values().stream().anyMatch(Holding::getLarge);
   }
 
   /**

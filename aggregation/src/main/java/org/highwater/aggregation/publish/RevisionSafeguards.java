@@ -121,8 +121,8 @@ public final class RevisionSafeguards {
   /** Whether it is a large epoch with all its awaited switches, whose merge can still be quick. */
   private boolean needsTheProcessors(long epoch, Catalog catalog) {
     List<String> view = mesh.view().members();
-    return sinceCloseMs(epoch) < budget.cutoffMs()
-        && locations.isLarge(epoch, view)
+    return sinceCloseMs(epoch) < budget.schedule().cutoffMs()
+        && locations.isLarge(epoch)
         && expected.awaited(epoch, catalog, locations.whole(epoch, view)).isEmpty();
   }
 
@@ -133,7 +133,7 @@ public final class RevisionSafeguards {
   private boolean nextEpochsWillWait(long epoch, Catalog catalog) {
     BitSet enrolled = catalog.enrolled().toBitSet();
     return outlook(epoch, catalog, enrolled) != Outlook.SOON
-        && (!locations.isLarge(epoch, mesh.view().members())
+        && (!locations.isLarge(epoch)
             || !mesh.hasMajority()
             || !without(enrolled, expected.keepingUp()).isEmpty());
   }

@@ -109,7 +109,7 @@ public final class RevisionTiming {
 
   private boolean hasTimeBeforeTheClose(long epoch) {
     long untilCloseMs = -sinceCloseMs(Epochs.at(mesh.time().nowMs()));
-    return untilCloseMs > LARGE_REVISION_MS || !locations.isLarge(epoch, mesh.view().members());
+    return untilCloseMs > LARGE_REVISION_MS || !locations.isLarge(epoch);
   }
 
   private int revisionDelayMs(long epoch, Catalog catalog) {

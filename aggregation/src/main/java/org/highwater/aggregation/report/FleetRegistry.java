@@ -69,6 +69,8 @@ final class FleetRegistry implements Fleet {
   private final Map<String, Told> lastNamed = new HashMap<>();
 
   private final SwitchesKeepingUp keepingUp = new SwitchesKeepingUp();
+  private final Map<String, Told> lastBehind = new HashMap<>();
+  private BitSet behind = new BitSet();
   private final Map<String, Told> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
 
@@ -119,6 +121,8 @@ final class FleetRegistry implements Fleet {
       Told named = Told.of(heartbeat.getKeepingUp(), lastNamed.get(coordinator), now);
       lastNamed.put(coordinator, named);
       keepingUp.hear(coordinator, named.switches(), now);
+      lastBehind.put(coordinator, Told.of(heartbeat.getBehind(), lastBehind.get(coordinator), now));
+      behind = behindAtEveryHome();
     }
   }
 
@@ -192,6 +196,26 @@ final class FleetRegistry implements Fleet {
    */
   BitSet keepingUpWithin(int ms) {
     return keepingUp.within(ms, clock.monotonicMs());
+  }
+
+  /** A router with a standby collector has two homes. */
+  private BitSet behindAtEveryHome() {
+    BitSet all = new BitSet();
+    BitSet others = new BitSet();
+    lastBehind.forEach(
+        (home, told) -> {
+          BitSet own = (BitSet) switchesAt(home).clone();
+          all.or(own);
+          own.andNot(told.switches());
+          others.or(own);
+        });
+    all.andNot(others);
+    return all;
+  }
+
+  /** The switches that their homes find too far behind for the epoch that is due. Not a copy. */
+  BitSet behind() {
+    return behind;
   }
 
   /** Those that one coordinator named so last, however long ago. Not a copy. */
@@ -326,6 +350,11 @@ final class FleetRegistry implements Fleet {
   @Override
   public OptionalInt roundTripMs(String from, String to) {
     return mesh.roundTrips().between(from, to);
+  }
+
+  @Override
+  public int longestRoundTripMs() {
+    return mesh.roundTrips().longestMs();
   }
 
   private static Optional<NodeVersion> versionOf(Software software) {

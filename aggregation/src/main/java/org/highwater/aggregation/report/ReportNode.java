@@ -14,6 +14,7 @@ import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.Backfill;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.ExpectedSwitches;
+import org.highwater.aggregation.publish.FirstMergeTiming;
 import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.LostSites;
 import org.highwater.aggregation.publish.MergeScheduler;
@@ -43,6 +44,7 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.EpochSchedule.Links;
 import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -143,6 +145,7 @@ public final class ReportNode {
   private final EarlyDetector early;
   private final Decoder decoder;
   private final MergeDispatcher merges;
+  private final FirstMergeTiming timing;
   private final MergeScheduler scheduler;
   private final LastResort lastResort;
   private final Windows windows;
@@ -200,13 +203,15 @@ public final class ReportNode {
     fleet = new FleetRegistry(clock, mesh, tuner, slow, ingest.delivery());
     lostSites = new LostSites(mesh, fleet::lastSwitchesAt, fleet::keepingUpWithin);
     ExpectedSwitches expected =
-        new ExpectedSwitches(mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin);
+        new ExpectedSwitches(
+            mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin, fleet::behind);
+    timing = new FirstMergeTiming(budget, mesh, locations, expected, fleet::switchesAt);
     safeguards = new RevisionSafeguards(budget, mesh, store, locations, watermark, expected);
     warmLinks = new WarmLinks(name, mesh, locations);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
-    decoder.defer(epoch -> slow.likelyLeftOut(epoch, catalog));
+    decoder.defer(epoch -> expected.likelyLeftOut(epoch, catalog));
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
             name,
@@ -227,18 +232,18 @@ public final class ReportNode {
     scheduler =
         new MergeScheduler(
             host,
-            budget,
+            timing,
             mesh,
             merges,
             locations,
             watermark,
-            expected,
             new RevisionTiming(mesh, locations, watermark, expected, owed, unfinished::firstSafe),
             fleet::switchesAt,
             on.random().split(),
             metrics);
     lastResort =
-        new LastResort(host, budget, mesh, merges, locations, on.random().split(), metrics);
+        new LastResort(
+            host, timing::schedule, mesh, merges, locations, on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
     clocksMs = heartbeatMs;
@@ -314,6 +319,7 @@ public final class ReportNode {
           inTouch,
           workers.isStarved(now));
       lostSites.tick(catalog, now);
+      timing.tick(catalog);
       warmLinks.tick(catalog);
       time.provenOffsetMs().ifPresent(timeMemory::keep);
       if (time.isWitnessed()) {
@@ -354,7 +360,7 @@ public final class ReportNode {
       ingest.tick(
           watermark.isClosing(time.nowMs())
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
-          budget.pacedCutoffMs());
+          timing.schedule());
     }
   }
 
@@ -405,7 +411,8 @@ public final class ReportNode {
     }
     long now = time.nowMs();
     boolean urgent =
-        watermark.isClosing(now) && now - Epochs.startMs(Epochs.at(now)) >= budget.pacedCutoffMs();
+        watermark.isClosing(now)
+            && now - Epochs.startMs(Epochs.at(now)) >= budget.schedule(Links.PACED).cutoffMs();
     log.setPatience(mesh.patienceWithLeaderMs(lastLeader, urgent));
     if (mesh.isBlamed() || mesh.disks().othersHaveMoreRoom()) {
       log.yieldLead();
@@ -626,7 +633,7 @@ public final class ReportNode {
   }
 
   private void deliver(MergeMessage message) {
-    if (message.hasProposed() || message.hasFailed()) {
+    if (message.hasProposed() || message.hasPrepared() || message.hasFailed()) {
       scheduler.onOutcome(message);
     } else if (!message.hasPadding()) {
       merges.onMessage(message);

@@ -7,25 +7,28 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Measurement;
-import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.ReplicatedFrame;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerMessage;
 import org.highwater.wire.message.Scans;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node has more than it can merge alone. */
@@ -63,6 +66,28 @@ class LargeEpochTest {
   @ValueSource(strings = {"a", "c"})
   void aParticipantsPauseStartsNoSecondMergeWhileTheFirstCanStillEnd(String paused) {
     assertThat(mergesAfterAPause(paused, 500)).isOne();
+  }
+
+  /** The honest switch forces the cutoff, and no report has a spare copy. */
+  @ParameterizedTest
+  @CsvSource({"c, 300", "c, 900", "c, 1400", "c, 1750", "a, 300", "a, 900", "a, 1400", "a, 1750"})
+  void aStallOfASecondCostsNoSwitchThoughTheEpochWaitsUntilTheCutoff(String stalled, int atMs) {
+    ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());
+    cluster.betweenNodes = LargeEpochTest::withoutCopy;
+
+    for (long ms; (ms = cluster.sinceCloseMs(FuzzTargets.EPOCH)) < 2_850; cluster.run(50)) {
+      cluster.paused = ms >= atMs && ms < atMs + 1_000 ? stalled : "";
+      SwitchStatus.Builder status =
+          cluster.statusOf(true, 1).setPlanVersion(FuzzTargets.PLAN.version());
+      cluster.honest.receive(Messages.control(Upstream.newBuilder().setStatus(status).build()));
+    }
+
+    for (PlannedQuery query : FuzzTargets.PLAN.queries()) {
+      assertThat(
+              cluster.answers.stream().filter(each -> each.query() == query.number()).findFirst())
+          .map(Answer::contributors)
+          .contains(DeviceSet.parse("1-23"));
+    }
   }
 
   @Test
@@ -111,49 +136,6 @@ class LargeEpochTest {
     cluster.run(550);
 
     assertThat(wereSwitchesToldToMove(cluster)).isTrue();
-  }
-
-  /** Its first merge begins at the usual cutoff, and takes 1.5 s. */
-  @Test
-  void afterASlowMergeTheNextCutoffKeepsTheDeadline() {
-    ReportNodeFixture cluster = new ReportNodeFixture(List.of("a", "b", "c"));
-    List<PlannedQuery> lasting =
-        FuzzTargets.PLAN.queries().stream()
-            .map(query -> query.withEpochs(FuzzTargets.EPOCH, FuzzTargets.EPOCH + 1))
-            .toList();
-    Plan plan = FuzzTargets.PLAN.withQueries(lasting);
-    cluster.catalog = new Catalog(plan, FLEET, cluster.catalog.members(), Set.of());
-
-    assertThat(waitWithAStragglerMs(cluster, FuzzTargets.EPOCH)).isGreaterThan(Epochs.DEADLINE_MS);
-    assertThat(waitWithAStragglerMs(cluster, FuzzTargets.EPOCH + 1))
-        .isBetween(2_500L, (long) Epochs.DEADLINE_MS);
-  }
-
-  /** The honest switch keeps speaking and never seals, and each merge takes 1.5 s. */
-  private static long waitWithAStragglerMs(ReportNodeFixture cluster, long epoch) {
-    AtomicInteger sinceReleaseMs = new AtomicInteger(-1);
-    cluster.betweenNodes =
-        message -> {
-          MergeMessage step = stepIn(message);
-          if (step.hasRelease() || (step.hasRequest() && !step.getRequest().hasAwaited())) {
-            sinceReleaseMs.compareAndSet(-1, 0);
-          }
-          return message;
-        };
-    cluster.run(Math.max(100, (int) -cluster.sinceCloseMs(epoch) - 800));
-    for (int id = 2; id < FLEET.size(); id++) {
-      sendAMegabyte(cluster, id == 2 ? "b" : id == 3 ? "c" : "a", id, epoch);
-    }
-    cluster.holdsCommits = true;
-    while (sinceReleaseMs.get() < 1_500 && cluster.sinceCloseMs(epoch) < Epochs.LENGTH_MS) {
-      cluster.honest.receive(cluster.status(true, 1));
-      cluster.run(50);
-      sinceReleaseMs.updateAndGet(ms -> ms < 0 ? ms : ms + 50);
-    }
-    cluster.commitHeld();
-    cluster.finalizedBelowEpoch = epoch + 1;
-    assertThat(cluster.answers).anyMatch(answer -> answer.epoch() == epoch);
-    return cluster.sinceCloseMs(epoch);
   }
 
   /** So long after the close of a large epoch that has its answers. */
@@ -221,6 +203,14 @@ class LargeEpochTest {
     cluster.run(300);
 
     assertThat(scans).isNotEmpty().allMatch(each -> each.getShards() == each.getGuessedShards());
+  }
+
+  /** Puts a frame that the receiver has already in a spare copy's place. */
+  private static byte[] withoutCopy(byte[] message) {
+    return Messages.isFrame(message)
+        ? ReplicatedFrame.write(
+            1, 1, 1, ReplicatedFrame.read(message).number(), FuzzTargets.HONEST_FRAME)
+        : message;
   }
 
   private static MergeMessage stepIn(byte[] message) {

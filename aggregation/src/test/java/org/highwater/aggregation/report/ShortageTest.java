@@ -74,7 +74,7 @@ class ShortageTest {
     cluster.workersStalled = true;
     cluster.run(UNTIL_CLOSE_MS + Epochs.DEADLINE_MS);
 
-    long usualMs = Epochs.closeMs(FuzzTargets.EPOCH) + TimeBudget.DEFAULT.lastResortMs(0);
+    long usualMs = Epochs.closeMs(FuzzTargets.EPOCH) + TimeBudget.DEFAULT.schedule().lastResortMs();
     assertThat(cluster.answers).isNotEmpty().allMatch(answer -> answer.publishedAtMs() <= usualMs);
   }
 
@@ -83,7 +83,7 @@ class ShortageTest {
     cluster.betweenNodes = ShortageTest::withoutMerges;
     cluster.workersStalled = true;
     cluster.honest.receive(FuzzTargets.HONEST_FRAME);
-    cluster.run(UNTIL_CLOSE_MS + TimeBudget.DEFAULT.lastResortMs(0) - 300);
+    cluster.run(UNTIL_CLOSE_MS + TimeBudget.DEFAULT.schedule().lastResortMs() - 300);
     cluster.workersStalled = false;
     cluster.run(600);
 

@@ -61,9 +61,9 @@ public final class Budgets {
   public static final int PROMPT_CLOSING_BYTES = 64_000;
 
   /**
-   * A switch sends no more than this beyond what its home has acknowledged. So if the home fails,
-   * little of the uplink's second has been spent on frames that must be sent again. It is about a
-   * quarter of a second of the uplink.
+   * A switch sends no more than this beyond what its home has acknowledged, or twice this to end an
+   * epoch. So if the home fails, little of the uplink's second has been spent on frames that must
+   * be sent again. It is about a quarter of a second of the uplink.
    */
   public static final int UNACKNOWLEDGED_BYTES = 64_000;
 

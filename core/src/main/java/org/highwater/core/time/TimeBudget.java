@@ -1,14 +1,15 @@
 package org.highwater.core.time;
 
 import java.util.function.IntSupplier;
+import org.highwater.core.time.EpochSchedule.Links;
 
 /**
  * Divides the 3 s between an epoch's close and its deadline, and owns every timer on which that
  * deadline depends. Switches, coordinators and admission all read their times from here.
  *
- * <p>A merge starts at the {@linkplain #cutoffMs cutoff} at the latest. The worst that can follow
- * is a failure just before the merge's answers are committed, which costs either an election, or
- * its detection and a second merge:
+ * <p>A merge starts at the {@linkplain EpochSchedule#cutoffMs cutoff} at the latest. The worst that
+ * can follow is a failure just before the merge's answers are committed, which costs either an
+ * election, or its detection and a second merge:
  *
  * <pre>
  * cutoff + merge + max(election, suspicion + second merge) + commit &le; 3,000 ms
@@ -94,8 +95,8 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
   public static final int UPLINK_WINDOW_MS = 1_060;
 
   /**
-   * Before the {@linkplain #lastResortMs last resort}, each coordinator has this long to merge the
-   * switches that it holds. Its work is sized for a third of that.
+   * Before the {@linkplain EpochSchedule#lastResortMs last resort}, each coordinator has this long
+   * to merge the switches that it holds. Its work is sized for a third of that.
    */
   public static final int SOLO_MERGE_MS = 450;
 
@@ -179,11 +180,45 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
     return CLOCK_ERROR_MS + SEAL_MS + roundTripMs() / 2;
   }
 
-  /** From the close. It always leaves time for one merge, proposed in the leader's site. */
-  public int cutoffMs() {
+  /** The schedule of an epoch on ample links. */
+  public EpochSchedule schedule() {
+    return schedule(Links.AMPLE);
+  }
+
+  public EpochSchedule schedule(Links links) {
+    int quietMs = quietDeliveryMs() + PAUSE_TOLERANCE_MS;
+    int cutoffMs = cutoffMs(links);
+    int fullWindowMs = SEAL_MS + UPLINK_WINDOW_MS + roundTripMs() / 2;
+    int lastProposalMs = Epochs.DEADLINE_MS - commitMs() - HEARTBEAT_MS;
+    return new EpochSchedule(
+        quietMs,
+        links == Links.AMPLE ? Math.min(fullWindowMs, cutoffMs) : cutoffMs,
+        cutoffMs,
+        links == Links.AMPLE ? lastMergeMs() : cutoffMs,
+        lastProposalMs - 2 * LAST_RESORT_TURN_MS,
+        lastProposalMs,
+        roundTripMs(),
+        messagesMs(),
+        commitMs());
+  }
+
+  /**
+   * The latest moment that leaves time for a failure after it, unless the switches that can be in
+   * the answers need longer. It always leaves time for one merge, proposed in the leader's site.
+   */
+  private int cutoffMs(Links links) {
     int oneMergeMs = messagesMs() + MIN_WORK_MS / 2 + commitMs() - roundTripMs() / 2;
-    int forFullUplinksMs = Math.min(deliveryWithoutFailoverMs(), Epochs.DEADLINE_MS - oneMergeMs);
-    return Math.max(twoMergeCutoffMs(), forFullUplinksMs);
+    int neededMs =
+        links == Links.OVERFULL
+            ? quietDeliveryMs() + PAUSE_TOLERANCE_MS
+            : Math.min(deliveryWithoutFailoverMs(), Epochs.DEADLINE_MS - oneMergeMs);
+    int lostPacketsMs =
+        switch (links) {
+          case AMPLE -> 0;
+          case PACED -> PAUSE_TOLERANCE_MS;
+          case OVERFULL -> 2 * PAUSE_TOLERANCE_MS + 3 * HEARTBEAT_MS;
+        };
+    return Math.max(neededMs, twoMergeCutoffMs() - lostPacketsMs);
   }
 
   /** From the close: the latest start of a merge that a failure and a second merge can follow. */
@@ -193,17 +228,12 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
   }
 
   /**
-   * From the close: the cutoff for a merge that is known to take so long with its commit. It leaves
-   * the time of a pause, but a full window of a punctual switch's pacer has always arrived.
+   * The cutoff keeps time for a failure's detection and a second merge. After a failure, that goes
+   * to switches whose uplinks are full, and that have to send frames again.
    */
-  public int cutoffBeforeMergeMs(int mergeMs) {
-    int fullWindowMs = SEAL_MS + UPLINK_WINDOW_MS + roundTripMs() / 2;
-    return Math.max(fullWindowMs, Epochs.DEADLINE_MS - PAUSE_TOLERANCE_MS - mergeMs);
-  }
-
-  /** From the close: a switch with little to send has reported by then. */
-  public int earliestCutoffMs() {
-    return quietDeliveryMs() + PAUSE_TOLERANCE_MS;
+  private int lastMergeMs() {
+    int reserveMs = suspicionMs() + roundTripMs() + messagesMs();
+    return Math.min(lastScanMs(), cutoffMs(Links.AMPLE) + reserveMs);
   }
 
   /**
@@ -211,58 +241,12 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
    * failure much later than this, switches could not send it again by the cutoff.
    */
   public int copyAllMs() {
-    return cutoffMs() - SILENCE_MS;
-  }
-
-  /** On paced links a merge and a commit are slow, so both begin sooner. */
-  public int pacedCutoffMs() {
-    return Math.min(
-        cutoffMs(), Math.max(deliveryWithoutFailoverMs(), cutoffMs() - PAUSE_TOLERANCE_MS));
-  }
-
-  /**
-   * On links that cannot carry all reports, waiting only takes the link from the next epoch. So the
-   * merge begins soon enough for an election to follow it, even if the merge and the commit each
-   * lose a packet.
-   */
-  public int overfullCutoffMs() {
-    int afterCutoffMs =
-        messagesMs()
-            + suspicionMs()
-            + electionMs()
-            + commitMs()
-            + 2 * PAUSE_TOLERANCE_MS
-            + HEARTBEAT_MS;
-    return Math.max(earliestCutoffMs(), Epochs.DEADLINE_MS - afterCutoffMs);
-  }
-
-  /**
-   * How long an epoch may wait for switches that are still sending, after a coordinator was lost.
-   * The usual cutoff keeps time for two merges at the full capacity. A view that has lost all the
-   * coordinators that it can spare needs only one, and any other must still leave time for an
-   * election. The rest goes to switches whose uplinks are full, and that have to send frames again
-   * after a failover.
-   */
-  public int extendedCutoffMs(boolean anotherFailureTolerated) {
-    int recoveryMs =
-        anotherFailureTolerated ? Math.max(electionMs(), suspicionMs() + messagesMs()) : 0;
-    int withoutSecondMergeMs = cutoffMs() + suspicionMs() + roundTripMs() + messagesMs();
-    return Math.max(cutoffMs(), Math.min(lastScanMs() - recoveryMs, withoutSecondMergeMs));
+    return schedule().cutoffMs() - SILENCE_MS;
   }
 
   /** From the close: scans that end later than this make the answers miss the deadline. */
   int lastScanMs() {
     return Epochs.DEADLINE_MS - commitMs() - messagesMs();
-  }
-
-  /**
-   * From the close: when the answers that are at hand are proposed in place of those of a merge.
-   * Two turns follow it, and then a commit, with a heartbeat to spare.
-   *
-   * @param allowanceMs what the commit must be allowed for a lost packet or a stall
-   */
-  public int lastResortMs(int allowanceMs) {
-    return Epochs.DEADLINE_MS - commitMs() - 2 * LAST_RESORT_TURN_MS - HEARTBEAT_MS - allowanceMs;
   }
 
   /** The most bytes of frames that a coordinator with so many cores merges alone. */
@@ -338,7 +322,9 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
   /** The longest wait if all failures come before the cutoff, so that there is no second merge. */
   double waitAfterEarlyFailuresMs(long reports, int coordinators, int cores, int failures) {
     double spareShare = (double) failures / coordinators;
-    return cutoffMs() + mergeMs(reports, coordinators - failures, cores, spareShare) + commitMs();
+    return schedule().cutoffMs()
+        + mergeMs(reports, coordinators - failures, cores, spareShare)
+        + commitMs();
   }
 
   /**
@@ -346,7 +332,8 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
    */
   public long capacityOfOneMerge(int coordinators, int cores, int failures) {
     double nanos = SCAN_NANOS + DECODE_NANOS * failures / coordinators;
-    return (long) ((lastScanMs() - cutoffMs()) * 1e6 * (coordinators - failures) * cores / nanos);
+    return (long)
+        ((lastScanMs() - schedule().cutoffMs()) * 1e6 * (coordinators - failures) * cores / nanos);
   }
 
   /**
@@ -366,7 +353,7 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
    * Allows for a failed transfer, for noticing the silence, and then for a pre-vote, a vote and the
    * new leader's first entry.
    */
-  private int electionMs() {
+  int electionMs() {
     return LEAD_TRANSFER_MS + 2 * ELECTION_TIMEOUT_MS + 3 * roundTripMs();
   }
 

@@ -1,12 +1,14 @@
 package org.highwater.core.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.EpochSchedule.Links;
 
 /** The inequalities between the report path's times. */
 class TimeBudgetTest {
@@ -35,7 +37,7 @@ class TimeBudgetTest {
       @ForAll @IntRange(max = 40) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
 
-    assertThat(budget.cutoffMs()).isEqualTo(budget.deliveryMs());
+    assertThat(budget.schedule().cutoffMs()).isEqualTo(budget.deliveryMs());
   }
 
   @Property(seed = "1")
@@ -57,7 +59,7 @@ class TimeBudgetTest {
         .as("an acknowledgement waits for a heartbeat at each end")
         .isGreaterThan(2 * TimeBudget.HEARTBEAT_MS + roundTripMs)
         .isLessThan(TimeBudget.SILENCE_MS);
-    assertThat(budget.cutoffMs())
+    assertThat(budget.schedule().cutoffMs())
         .as("a switch with little to send is on time even with the worst clock")
         .isGreaterThan(TimeBudget.CLOCK_ERROR_MS + TimeBudget.SEAL_MS + budget.suspicionMs())
         .isLessThan(budget.lastScanMs());
@@ -83,22 +85,41 @@ class TimeBudgetTest {
   }
 
   @Property(seed = "1")
-  void anExtendedCutoffLeavesTimeForItsMerges(
-      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
+  void everyScheduleAddsUp(
+      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs, @ForAll Links links) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
-    int cutoffMs = budget.cutoffMs();
-    int secondMergeMs =
-        budget.suspicionMs() + Epochs.DEADLINE_MS - budget.commitMs() - budget.lastScanMs();
+    EpochSchedule schedule = budget.schedule(links);
 
-    assertThat(budget.extendedCutoffMs(false)).isBetween(cutoffMs, budget.lastScanMs());
-    assertThat(budget.extendedCutoffMs(true))
-        .as("while another failure is tolerated, a second merge fits after an extension")
-        .isBetween(cutoffMs, Math.max(cutoffMs, budget.lastScanMs() - secondMergeMs));
+    assertThat(schedule.lastMergeMs()).isBetween(schedule.cutoffMs(), budget.lastScanMs());
+    assertThat(schedule.cutoffMs()).isLessThanOrEqualTo(budget.schedule().cutoffMs());
+    assertThat(schedule.lastMergeMs()).isLessThan(schedule.lastResortMs());
   }
 
   @Example
-  void aFullUplinkCanSendAWholeWindowAgainOnceNoFailureIsLeftToTolerate() {
-    assertThat(TimeBudget.DEFAULT.extendedCutoffMs(false))
+  void aScheduleThatDoesNotAddUpIsRefused() {
+    assertThatThrownBy(
+            () -> new EpochSchedule(595, 1_205, 1_635, 2_441, 2_550, 2_710, 90, 310, 250))
+        .hasMessageContaining("the last merge is on time");
+  }
+
+  /** The fallback's answers are at hand by the cutoff, so that only their commit is left. */
+  @Property(seed = "1")
+  void aLostLeaderOrAStallOfASecondFitsAfterTheCutoffUpToARoundTripOf100(
+      @ForAll @IntRange(min = 40, max = 100) int roundTripMs) {
+    TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
+    EpochSchedule schedule = budget.schedule();
+
+    assertThat(schedule.fallbackMs() + schedule.mergeMs()).isLessThan(schedule.cutoffMs());
+    assertThat(schedule.cutoffMs() + Math.max(1_000, budget.electionMs()) + schedule.commitMs())
+        .isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+    assertThat(schedule.fallbackMs())
+        .as("a merge has begun by the moment from which admission counts")
+        .isLessThanOrEqualTo(budget.twoMergeCutoffMs());
+  }
+
+  @Example
+  void aFullUplinkCanSendAWholeWindowAgainAfterALoss() {
+    assertThat(TimeBudget.DEFAULT.schedule().lastMergeMs())
         .isGreaterThanOrEqualTo(TimeBudget.SEAL_MS + 2 * TimeBudget.UPLINK_WINDOW_MS);
   }
 
@@ -107,7 +128,7 @@ class TimeBudgetTest {
     int roundTripMs = TimeBudget.DEFAULT.roundTripMs();
     int sentMs = TimeBudget.CLOCK_ERROR_MS + TimeBudget.SEAL_MS + TimeBudget.UPLINK_WINDOW_MS;
 
-    assertThat(TimeBudget.DEFAULT.pacedCutoffMs())
+    assertThat(TimeBudget.DEFAULT.schedule(Links.PACED).cutoffMs())
         .isGreaterThanOrEqualTo(sentMs + 2 * roundTripMs + roundTripMs / 2);
   }
 
@@ -123,7 +144,7 @@ class TimeBudgetTest {
   void aFullUplinkMakesTheCutoffUpToARoundTripOf200(@ForAll @IntRange(max = 200) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
 
-    assertThat(budget.cutoffMs())
+    assertThat(budget.schedule().cutoffMs())
         .isGreaterThanOrEqualTo(
             TimeBudget.CLOCK_ERROR_MS
                 + TimeBudget.SEAL_MS
@@ -148,7 +169,7 @@ class TimeBudgetTest {
 
   @Example
   void theFiguresOfTheDocumentation() {
-    assertThat(TimeBudget.DEFAULT.cutoffMs()).isEqualTo(1_770);
+    assertThat(TimeBudget.DEFAULT.schedule().cutoffMs()).isEqualTo(1_770);
     assertThat(TimeBudget.DEFAULT.suspicionMs()).isEqualTo(280);
     assertThat(TimeBudget.DEFAULT.mergeCapacity(3, 8, 1) / 1_000_000).isEqualTo(148);
     assertThat(TimeBudget.DEFAULT.mergeCapacity(5, 8, 2) / 1_000_000).isEqualTo(216);

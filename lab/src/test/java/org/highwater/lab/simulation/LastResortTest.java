@@ -98,7 +98,8 @@ class LastResortTest {
       assertThat(revisions.getLast().answer().missing().size()).isZero();
     }
     List<Integer> releasesMs =
-        List.of(TimeBudget.DEFAULT.cutoffMs(), TimeBudget.DEFAULT.lastResortMs(0));
+        List.of(
+            TimeBudget.DEFAULT.schedule().cutoffMs(), TimeBudget.DEFAULT.schedule().lastResortMs());
     assertThat(revisions())
         .as("held answers are proposed right at the cutoff or the last resort")
         .map(revisions -> revisions.get(0).answer())
@@ -259,7 +260,7 @@ class LastResortTest {
   /** One slow switch forces the cutoff, and all workers are equally slow. */
   private void slowDown(int mergeDelayMs) {
     cluster.coordinators.forEach(each -> each.mergeDelayMs += mergeDelayMs);
-    cluster.switches.get(2).stepClock(-1_900);
+    cluster.forceCutoffs(2, Long.MAX_VALUE);
   }
 
   private List<List<Revision>> revisions() {

@@ -37,12 +37,11 @@ class ShortOfProcessorsTest {
   @ValueSource(longs = {4, 7})
   void slowMergesNeedNoLastResortEvenAtTheirOnset(long seed) {
     start(Scenario.FULL_LINKS, seed);
-    cluster.switches.get(2).stepClock(-1_900);
+    cluster.forceCutoffs(2, FIRST + EPOCHS);
     cluster.coordinators.forEach(each -> each.taskMs = 150);
     double usesBefore = count("highwater.answers.last.resort");
     timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS) - 1);
     cluster.coordinators.forEach(each -> each.taskMs = 0);
-    cluster.switches.get(2).stepClock(1_900);
     timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS + 3));
 
     assertThat(count("highwater.answers.last.resort")).isEqualTo(usesBefore);
@@ -65,7 +64,7 @@ class ShortOfProcessorsTest {
     timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS));
 
     assertThat(Math.min(waitMs(FIRST + 3), waitMs(FIRST + 4)))
-        .isLessThan(TimeBudget.DEFAULT.cutoffMs());
+        .isLessThan(TimeBudget.DEFAULT.schedule().cutoffMs());
     assertThat(contributorsTo(FIRST + 4)).isEqualTo(cluster.switches.size() - 1);
     assertThat(contributorsTo(FIRST + 6)).isEqualTo(cluster.switches.size());
   }
@@ -75,7 +74,7 @@ class ShortOfProcessorsTest {
     for (long seed = 1; seed <= 20; seed++) {
       timeline = new Timeline(null);
       start(Scenario.FULL_LINKS, seed);
-      cluster.switches.get(2).stepClock(-1_900);
+      cluster.forceCutoffs(2, Long.MAX_VALUE);
       cluster.coordinators.forEach(each -> each.taskMs = 150);
       timeline.runUntil(Epochs.closeMs(FIRST + 1));
 

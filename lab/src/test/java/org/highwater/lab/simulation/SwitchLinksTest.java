@@ -55,7 +55,7 @@ class SwitchLinksTest {
     cluster.coordinatorHosts().forEach(Host::start);
 
     // Clocks are up to 25 ms off.
-    timeline.runUntil(Epochs.closeMs(FIRST + 1) + TimeBudget.DEFAULT.cutoffMs() - 25);
+    timeline.runUntil(Epochs.closeMs(FIRST + 1) + TimeBudget.DEFAULT.schedule().cutoffMs() - 25);
     assertThat(handshakes()).isZero();
 
     timeline.runUntil(Epochs.closeMs(FIRST + 2));

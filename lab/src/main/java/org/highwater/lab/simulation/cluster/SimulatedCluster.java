@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Link;
@@ -152,6 +153,22 @@ public final class SimulatedCluster {
                     .filter(i -> i % sites == number)
                     .mapToObj(hosts::get))
         .toList();
+  }
+
+  /**
+   * Has a switch stand still from just before each close until 1.9 s after it. Nobody can foresee
+   * that, so every epoch before {@code endEpoch} waits for it until the cutoff.
+   */
+  public void forceCutoffs(int device, long endEpoch) {
+    long epoch = Epochs.at(timeline.nowMs() + 50);
+    if (epoch < endEpoch) {
+      timeline.after(
+          Epochs.closeMs(epoch) - 50 - timeline.nowMs(),
+          () -> {
+            switches.get(device).pause(1_950);
+            forceCutoffs(device, endEpoch);
+          });
+    }
   }
 
   /** All hosts in this coordinator's site. */

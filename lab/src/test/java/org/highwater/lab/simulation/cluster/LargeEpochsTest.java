@@ -1,0 +1,169 @@
+package org.highwater.lab.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Observations.Revision;
+import org.highwater.lab.simulation.fault.FaultKind;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Epochs that no coordinator could merge alone, in three sites 90 ms apart. Seed 4 has three
+ * coordinators, and seed 7 has five.
+ */
+@Tag("slow")
+class LargeEpochsTest {
+  private static final long EPOCH = Epochs.at(Timeline.START_MS) + 4;
+  private static final int ONE_WAY_MS = 45;
+
+  /** What keeps the epoch waiting. */
+  enum Straggler {
+    NONE,
+    /** Switch 0 dies just before the close, and so is awaited until the cutoff. */
+    DIES,
+    /** It seals when a full uplink would have delivered. */
+    SEALS_LATE
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, NONE", "4, DIES", "7, DIES", "4, SEALS_LATE"})
+  void aStallOfASecondAtAnyMomentCostsNeitherTheDeadlineNorASwitch(long seed, Straggler straggler) {
+    int coordinators = start(new SplittableRandom(seed)).coordinators.size();
+    assertThat(
+            IntStream.range(0, 8)
+                .mapToObj(step -> step * 250 + 50 * straggler.ordinal())
+                .parallel()
+                .flatMap(
+                    atMs ->
+                        IntStream.range(0, coordinators)
+                            .boxed()
+                            .flatMap(each -> faultsOfAStall(seed, straggler, each, atMs))))
+        .isEmpty();
+  }
+
+  private static Stream<String> faultsOfAStall(
+      long seed, Straggler straggler, int coordinator, int atMs) {
+    SimulatedCluster cluster = started(seed);
+    DeviceSet healthy = holdUp(cluster, straggler, EPOCH);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH) + atMs);
+    Host stalled = cluster.coordinatorHosts().get(coordinator);
+    stalled.pause(1_000);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1));
+    cluster.seen.answers.values().forEach(all -> all.getFirst().readMs().remove(stalled));
+    return faultsOf(cluster, EPOCH, healthy).stream()
+        .map(fault -> "%s stalled at %d ms: %s".formatted(stalled, atMs, fault));
+  }
+
+  /** A merge takes about 1.4 s, so one that began at the cutoff would be late. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void slowMergesKeepTheDeadlineFromTheFirstOn(long seed) {
+    SimulatedCluster cluster = started(seed);
+    cluster.coordinators.forEach(each -> each.taskMs = 180);
+    DeviceSet healthy = holdUp(cluster, Straggler.DIES, EPOCH);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1));
+
+    assertThat(faultsOf(cluster, EPOCH, healthy)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void aSlowMergeCostsTheNextEpochNoSwitchThatMakesTheCutoff(long seed) {
+    SimulatedCluster cluster = started(seed);
+    cluster.coordinators.forEach(each -> each.taskMs = 180);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH) - 50);
+    cluster.switches.getFirst().pause(2_000);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1) - 1_000);
+    cluster.coordinators.forEach(each -> each.taskMs = 0);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1) - 50);
+    cluster.switches.getFirst().pause(1_400);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 2));
+
+    assertThat(faultsOf(cluster, EPOCH + 1, cluster.enrolled())).isEmpty();
+  }
+
+  /** One switch is always late, so that provisional merges and those that build on them race. */
+  @Test
+  void answersAreTrueAndFinalThroughFaults() {
+    assertThat(LongStream.rangeClosed(1, 24).boxed().parallel())
+        .flatMap(
+            seed -> {
+              SplittableRandom random = new SplittableRandom(seed);
+              SimulatedCluster cluster = start(random);
+              Faults faults = new Faults(cluster, FaultKind.of(Scenario.SITES), random.split());
+              Operator operator = new Operator(cluster, random.split());
+              operator.workUntil(faults.endMs());
+              operator.aimAt(faults.turnsMs());
+              cluster.switches.get(2).stepClock(-random.nextInt(700, 1_600));
+              cluster.timeline.runUntil(faults.endMs() + 25_000);
+              return new Evidence(cluster, faults)
+                  .check(Invariant.ofSavedAndTrueAnswers())
+                  .violations();
+            })
+        .isEmpty();
+  }
+
+  /** Runs until just before the close, and returns the switches that the answers must have. */
+  private static DeviceSet holdUp(SimulatedCluster cluster, Straggler straggler, long epoch) {
+    if (straggler == Straggler.SEALS_LATE) {
+      cluster.switches.getFirst().stepClock(-1_050);
+    }
+    cluster.timeline.runUntil(Epochs.closeMs(epoch) - 50);
+    if (straggler == Straggler.DIES) {
+      cluster.network.crash(cluster.switches.getFirst(), true);
+    }
+    return straggler == Straggler.DIES
+        ? cluster.enrolled().minus(DeviceSet.parse("0"))
+        : cluster.enrolled();
+  }
+
+  private static List<String> faultsOf(SimulatedCluster cluster, long epoch, DeviceSet healthy) {
+    List<String> faults = new ArrayList<>();
+    assertThat(cluster.seen.queries).isNotEmpty();
+    for (long query : cluster.seen.queries.keySet()) {
+      Revision first = cluster.seen.revisions(query, epoch).getFirst();
+      long waitMs = first.readMs().values().stream().reduce(0L, Math::max) - Epochs.closeMs(epoch);
+      DeviceSet lacked = healthy.minus(first.contributors());
+      if (waitMs > Epochs.DEADLINE_MS || !lacked.isEmpty()) {
+        faults.add("read after %d ms, without [%s]".formatted(waitMs, lacked));
+      }
+    }
+    return faults.stream().limit(1).toList();
+  }
+
+  private static SimulatedCluster started(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster cluster = start(random);
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    cluster.timeline.runUntil(Epochs.startMs(EPOCH));
+    return cluster;
+  }
+
+  private static SimulatedCluster start(SplittableRandom random) {
+    SimulatedCluster cluster =
+        new SimulatedCluster(Scenario.SITES, new Timeline(null), random.split());
+    cluster.coordinators.forEach(each -> each.largeEpochBytes = 1);
+    for (Host from : cluster.coordinatorHosts()) {
+      for (Host to : cluster.coordinatorHosts()) {
+        cluster.network.way(from, to).delayMs = cluster.siteOf(from).contains(to) ? 0 : ONE_WAY_MS;
+      }
+    }
+    return cluster;
+  }
+}
