@@ -147,9 +147,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-16: the third site has no copies, and a full uplink cannot resend them in time",
-      withExceptions = AssertionError.class)
   void aBusySwitchWhoseHomeAndStandbysAreCutApartAtACloseIsInRevisionZero() {
     List<FaultKind> kinds = FaultKind.of(Scenario.SITES);
 
