@@ -1,6 +1,6 @@
 # PF-4103. An edit of one query restarts the window of another
 
-**Open.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
+**Fixed.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
 
 ## How it showed
 
@@ -12,8 +12,12 @@ A customer's limit was raised, and a window of five minutes by that column was s
 
 ## Fix
 
-None has been tried. The tester proposed to look back no further than the query's own first epoch.
+Each former limit names the last query that had begun while it held, and applies to no later one. A query's own first epoch would not do: a plan has only its present versions, so a later rename would have restarted the window.
 
 ## Test
 
-`DepartedLabelsTest.anEditOfOneWindowDoesNotLowerWhatAnotherIsCountedAt` is marked as expected to fail.
+`DepartedLabelsTest.anEditOfOneWindowDoesNotLowerWhatAnotherIsCountedAt`. The tester's script and its control pass on real processes.
+
+## Cost
+
+One more field in a plan's former limits. A switch of an earlier release ignores it, and counts more finely than is needed.

@@ -1,6 +1,6 @@
 # PF-4104. A window is admitted at the present limits, and counted at a former one
 
-**Open.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
+**Partly fixed;** [the rest is open](../../README.md#known-issues). Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
 
 ## How it showed
 
@@ -14,8 +14,8 @@ Admission prices the query by the list's newest version. Each epoch counts it by
 
 ## Fix
 
-None has been tried. The tester proposed to look back no further than the epoch from which this window has run by that column, and to price whatever is still looked back at.
+A new query is counted as it was priced, by the fix of PF-4103. A standing window that is edited to use the column still is not.
 
 ## Test
 
-`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced` is marked as expected to fail.
+`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced` passes, and so does the tester's script for a new query. `aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced` is marked as expected to fail.

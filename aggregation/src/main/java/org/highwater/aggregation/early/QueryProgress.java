@@ -52,7 +52,7 @@ final class QueryProgress {
     layout = new KeyLayout(query.query().key());
     lists = new ActiveListVersions(query, plan, epoch);
     thresholds = KeyThresholds.in(plan, epoch, query.query());
-    settings = EarlySettings.of(plan.atLeastThreshold(query.query(), epoch), query.envelope());
+    settings = EarlySettings.of(plan.atLeastThreshold(query, epoch).query(), query.envelope());
   }
 
   /** Credits by a lower tilt may be too high, and labels by other lists mean something else. */

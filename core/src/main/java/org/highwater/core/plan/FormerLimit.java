@@ -8,5 +8,7 @@ import org.highwater.core.list.ColumnValue;
  * before. Switches are sent this, since they do not keep earlier versions.
  *
  * @param lastEpoch the last in which that version was in force
+ * @param lastQuery the highest number of a window by this column that had begun by then. Later
+ *     queries hold none of that version's traffic, so their windows do not depend on older ones
  */
-public record FormerLimit(String column, ColumnValue least, long lastEpoch) {}
+public record FormerLimit(String column, ColumnValue least, long lastEpoch, long lastQuery) {}

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.PrefixList;
@@ -91,33 +92,41 @@ public record ListVersion(
     return found;
   }
 
-  /** A column's least value in each unit, here and in the versions that held since that epoch. */
-  Stream<ColumnValue> leastValues(String column, long sinceEpoch) {
+  /**
+   * A column's least value in each unit, here and in the versions that held since that epoch while
+   * the query stood.
+   */
+  Stream<ColumnValue> leastValues(String column, long sinceEpoch, long query) {
     return Stream.concat(
         Stream.ofNullable(content).flatMap(list -> list.leastValues(column).stream()),
         formerLimits.stream()
             .filter(limit -> sinceEpoch < firstEpoch && limit.lastEpoch() >= sinceEpoch)
-            .filter(limit -> limit.column().equals(column))
+            .filter(limit -> limit.column().equals(column) && query <= limit.lastQuery())
             .map(FormerLimit::least));
   }
 
   /**
    * This version with its {@link #formerLimits}. All the versions must have their contents.
    *
-   * @param countedSince by column, the first epoch that any window by it can hold
+   * @param windows by column, the first epoch of each query with a window by it, by its number
    */
-  public ListVersion after(List<ListVersion> predecessors, Map<String, Long> countedSince) {
+  public ListVersion after(List<ListVersion> predecessors, Map<String, Map<Long, Long>> windows) {
     List<FormerLimit> lower = new ArrayList<>();
-    for (String column : countedSince.keySet()) {
+    for (String column : windows.keySet()) {
       List<ColumnValue> later = new ArrayList<>(requireNonNull(content).leastValues(column));
       for (ListVersion earlier : predecessors) {
-        if (earlier.lastEpoch < countedSince.get(column)) {
+        OptionalLong lastQuery =
+            windows.get(column).entrySet().stream()
+                .filter(window -> window.getValue() <= earlier.lastEpoch)
+                .mapToLong(Map.Entry::getKey)
+                .max();
+        if (lastQuery.isEmpty()) {
           break;
         }
         for (ColumnValue least : requireNonNull(earlier.content).leastValues(column)) {
           if (later.stream()
               .noneMatch(each -> each.unit() == least.unit() && each.number() <= least.number())) {
-            lower.add(new FormerLimit(column, least, earlier.lastEpoch));
+            lower.add(new FormerLimit(column, least, earlier.lastEpoch, lastQuery.getAsLong()));
             later.add(least);
           }
         }

@@ -161,7 +161,7 @@ public record Plan(
   public PlannedQuery atLeastThreshold(PlannedQuery entry, long epoch) {
     return entry.query().threshold().byLabel() == null
         ? entry
-        : entry.withQuery(atLeastThreshold(entry.query(), epoch));
+        : entry.withQuery(atLeastThreshold(entry.query(), epoch, entry.number()));
   }
 
   /**
@@ -170,6 +170,13 @@ public record Plan(
    * the lists' newest versions.
    */
   public Query atLeastThreshold(Query query, long epoch) {
+    return atLeastThreshold(query, epoch, 0);
+  }
+
+  /**
+   * @param number the query's, or 0 to take it to be older than any version of its list
+   */
+  private Query atLeastThreshold(Query query, long epoch, long number) {
     if (!(query.threshold() instanceof Threshold.Absolute absolute) || absolute.byLabel() == null) {
       return query;
     }
@@ -178,7 +185,7 @@ public record Plan(
         KeyThresholds.windowedColumn(query).isPresent() ? epoch - query.windowEpochs() + 1 : epoch;
     double least =
         list(column.list(), epoch).stream()
-            .flatMap(list -> list.leastValues(column.column(), since))
+            .flatMap(list -> list.leastValues(column.column(), since, number))
             .filter(value -> value.suits(query.measure().kind()))
             .mapToDouble(value -> value.thresholdOf(query))
             .reduce(absolute.stated(), Math::min);

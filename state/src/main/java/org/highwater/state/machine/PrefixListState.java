@@ -147,7 +147,7 @@ public final class PrefixListState {
    * @param windowed the columns by which windows judge labels, each with the first epoch of the
    *     oldest such query
    */
-  List<ListVersion> planned(Map<ListColumn, Long> windowed) {
+  List<ListVersion> planned(Map<ListColumn, Map<Long, Long>> windowed) {
     return planned().stream()
         .map(
             list ->
@@ -161,9 +161,16 @@ public final class PrefixListState {
                             Collectors.toMap(
                                 use -> use.getKey().column(),
                                 Map.Entry::getValue,
-                                Math::min,
+                                PrefixListState::together,
                                 TreeMap::new))))
         .toList();
+  }
+
+  /** One column may be used for sources and for destinations. */
+  private static Map<Long, Long> together(Map<Long, Long> some, Map<Long, Long> others) {
+    Map<Long, Long> all = new TreeMap<>(some);
+    all.putAll(others);
+    return all;
   }
 
   /**

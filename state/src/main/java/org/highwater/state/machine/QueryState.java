@@ -860,17 +860,21 @@ public final class QueryState {
     setPlan(entries, superseded);
   }
 
-  /** The columns by which windows judge labels, each with its oldest query's first epoch. */
-  private Map<ListColumn, Long> windowedColumns(List<PlannedQuery> entries) {
-    Map<ListColumn, Long> since = new HashMap<>();
+  /** The columns by which windows judge labels, each with its queries' first epochs by number. */
+  private Map<ListColumn, Map<Long, Long>> windowedColumns(List<PlannedQuery> entries) {
+    Map<ListColumn, Map<Long, Long>> since = new HashMap<>();
     for (PlannedQuery entry : entries) {
       KeyThresholds.windowedColumn(entry.query())
           .ifPresent(
               column ->
-                  since.merge(
-                      column,
-                      requireNonNull(byNumber.get(entry.number())).first().planned().firstEpoch(),
-                      Math::min));
+                  since
+                      .computeIfAbsent(column, unseen -> new HashMap<>())
+                      .put(
+                          entry.number(),
+                          requireNonNull(byNumber.get(entry.number()))
+                              .first()
+                              .planned()
+                              .firstEpoch()));
     }
     return since;
   }

@@ -141,9 +141,6 @@ class DepartedLabelsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-4103: all windows by a column look back as far as its oldest user",
-      withExceptions = AssertionError.class)
   void anEditOfOneWindowDoesNotLowerWhatAnotherIsCountedAt() {
     PlannedQuery older =
         replica.submit("SELECT dst_ip@customers HAVING SUM(bytes) > 5000 OVER 5m WITHIN 10%");
@@ -160,15 +157,30 @@ class DepartedLabelsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-4104: a window is counted at limits from before it began",
-      withExceptions = AssertionError.class)
   void aNewWindowIsCountedAtTheLimitAtWhichItWasPriced() {
     submit();
     put(Map.of("big", 90_000, "small", 700));
     run(3);
     double priced = plan().atLeastThreshold(QUERY, PlannedQuery.STANDING).threshold().value();
     submit();
+
+    assertThat(leastOfNewestIn(now())).isEqualTo(priced);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-4104: a window that is edited to use a column is counted at its former limits",
+      withExceptions = AssertionError.class)
+  void aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced() {
+    submit();
+    PlannedQuery plain =
+        replica.submit("SELECT dst_ip@customers HAVING SUM(bytes) > 5000 OVER 5m WITHIN 10%");
+    run(3);
+    put(Map.of("big", 90_000, "small", 700));
+    run(3);
+    double priced = plan().atLeastThreshold(QUERY, PlannedQuery.STANDING).threshold().value();
+    replica.request(AdmissionCodec.editKeepingReservation(plain, QUERY, plan().version()));
+    run(3);
 
     assertThat(leastOfNewestIn(now())).isEqualTo(priced);
   }

@@ -111,6 +111,7 @@ public final class PlanCodec {
         .setNumber(limit.least().number())
         .setUnit(limit.least().unit().name())
         .setLastEpoch(limit.lastEpoch())
+        .setLastQuery(limit.lastQuery())
         .build();
   }
 
@@ -118,7 +119,8 @@ public final class PlanCodec {
     return new FormerLimit(
         limit.getColumn(),
         new ColumnValue(limit.getNumber(), ColumnValue.Unit.valueOf(limit.getUnit())),
-        limit.getLastEpoch());
+        limit.getLastEpoch(),
+        limit.getLastQuery() == 0 ? Long.MAX_VALUE : limit.getLastQuery());
   }
 
   /**
