@@ -23,6 +23,14 @@ This fix refused a change that fits only after another in the same files, which 
 
 `RefusedChangesTest` has a refusal in the rehearsal, one in the batch of new queries, and one of a rule. Two tests of `CommandLineIT` asserted that the rest was changed, and now assert that it is not.
 
+## Replacements
+
+A replaced query or destination stayed replaced after a later refusal, since each change was finished before the next began. Now whatever cannot be taken back waits for `Report.commit`, after all else has been saved: cancelling a replaced query, overwriting a destination, and removing a rule. A refusal before that cancels the successors.
+
+Keeping every old query to the end would refuse files that fit, as in Y-9. So the run commits early, and asks again, if a refusal names a quota, or a shortfall no larger than what the old queries cost in that budget.
+
+`RefusedChangesTest.aRefusalAfterAReplacementLeavesTheOldQueryStanding`, `aDestinationIsOverwrittenOnlyIfNothingWasRefused` and `aReplacedQueryGoesEarlyOnlyIfItMayHoldWhatAnAdditionLacks` show it. One test asserted that the replacement stays, and now asserts that it is taken back. That of Y-9's quota now has its coordinator refuse the addition while the old query stands. It costs one refused request where the room is needed, and old rules alert beside their successors for longer.
+
 ## Still open
 
-A changed rule is now taken back too, and a rule for routes is [paused](../changing-rules.md) through a mixture of changes. A replaced query or destination still stays replaced after a later refusal, and an edit that is taken back was in force for an epoch. `RefusedChangesTest.aRefusalAfterAReplacementLeavesTheOldQueryStanding` is marked as expected to fail.
+A refusal still leaves replacements in force if the run had to cancel the old queries for their room, or changed a destination's kind. An edit or a list that is taken back was in force for an epoch. `RefusedChangesTest.aRefusalAfterRoomWasMadeLeavesTheOldQueryStanding` is marked as expected to fail.

@@ -74,11 +74,13 @@ class ChangeTest {
     server.start();
     URI address = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = HighwaterClient.connect(List.of(address), "t")) {
-      new Change(
+      Change change =
+          new Change(
               QueryRequest.of(WANTED),
               null,
-              List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")))
-          .carryOut(client, "desk", rule -> Optional.empty());
+              List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")));
+      change.carryOut(client, "desk", rule -> Optional.empty());
+      change.cancelStale(client, "desk");
     } finally {
       server.stop(0);
     }
