@@ -6,8 +6,10 @@
 
 **Cause.** The cards knew only the newest version.
 
-**Fix.** A card marks a filtered query, and names each edit of the filter since its range began. The cluster keeps only a query's first and recent versions, so the percentile's card says when some are no longer listed. `series`, `percentile` and the CSV files still do not name edits.
+**Fix.** A card marks a filtered query, and names each edit of the filter since its range began. The cluster keeps only a query's first and recent versions, so the percentile's card says when some are no longer listed.
 
-**Test.** `ConsoleCoverageIT.aSeriesAndItsCardShowAnEditOfTheFilter`.
+The API's series and percentile name them too, as `filter_edits`, and a CSV file then has the column `filter_edited`. The commands print each with the former text. Once a cancelled query's record has expired, its series has no versions to name.
+
+**Test.** `ConsoleCoverageIT.aSeriesAndItsCardShowAnEditOfTheFilter`, `SeriesTest.aSeriesAndItsPercentileNameAnEditOfTheFilterButNoOther` and `PercentileCommandTest.anEditOfTheFilterIsInTheFileAndInANote`.
 
 **Cost.** One request for each card and edit.

@@ -17,7 +17,7 @@ import org.highwater.core.query.Query;
 import org.highwater.language.KeyText;
 
 /** The key that {@code --key} names. A mistyped one must not seem to have been quiet. */
-final class WantedKey {
+public final class WantedKey {
   private final Query query;
   private final String text;
 
@@ -28,7 +28,7 @@ final class WantedKey {
 
   private final List<String> doubts = new ArrayList<>();
 
-  WantedKey(HighwaterClient client, Query query, String text) {
+  public WantedKey(HighwaterClient client, Query query, String text) {
     this.query = query;
     this.text = text;
     Optional<List<Object>> parsed = KeyText.parse(query, text);
@@ -62,7 +62,7 @@ final class WantedKey {
   }
 
   /** For when no answer listed it. Throws unless one could have. */
-  void requirePossible() {
+  public void requirePossible() {
     if (!isSplit) {
       throw malformed();
     } else if (!doubts.isEmpty()) {
@@ -80,7 +80,7 @@ final class WantedKey {
   }
 
   /** None if the list has been removed, as a cancelled query's may be. */
-  private static List<String> labels(HighwaterClient client, String list) {
+  public static List<String> labels(HighwaterClient client, String list) {
     try {
       JsonNode reply = client.call(Request.get("/v1/lists/" + Request.escape(list)));
       return reply.path("entries").valueStream().map(JsonNode::asText).toList();

@@ -3,16 +3,22 @@ package org.highwater.cli.series;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
+import org.highwater.cli.query.WantedKey;
 import org.highwater.client.HighwaterClient;
+import org.highwater.core.history.FilterEdit;
 import org.highwater.core.history.Percentile;
 import org.highwater.core.history.Resolution;
 import org.highwater.core.history.SeriesRange;
 import org.highwater.core.json.SeriesJson;
 import org.highwater.core.json.SeriesTable;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
@@ -48,15 +54,46 @@ public final class PercentileCommand extends RangeCommand {
     return Rates.format(measure, perSecond * (Epochs.LENGTH_MS / 1000.0));
   }
 
+  /** Names the labels without a row, so that no customer drops out of a bill unseen. */
+  private static void noteLacking(
+      HighwaterClient client, String id, Percentile found, int top, Output output) {
+    if (top > 0 && found.keys().size() == top) {
+      output.note("These are the largest %d keys. --top 0 shows all.".formatted(top));
+      return;
+    }
+    List<KeyPart> parts = queryOf(client, id).map(Query::key).orElse(List.of());
+    if (parts.size() != 1 || !parts.getFirst().isLabel()) {
+      return;
+    }
+    String list = parts.getFirst().list();
+    Set<String> lacking = new TreeSet<>(WantedKey.labels(client, list));
+    found.keys().forEach(key -> lacking.remove(SeriesTable.keyText(key.key())));
+    if (!lacking.isEmpty()) {
+      output.note(
+          "No step of that range lists %s of %s, so there is no row for: %s"
+              .formatted(
+                  Figures.count(lacking.size(), "label", "labels"),
+                  list,
+                  String.join(", ", lacking)));
+    }
+  }
+
   @Override
   void print(HighwaterClient client, String id, SeriesRange range, Output output) {
     JsonNode json = client.percentileJson(id, range, percent);
     Percentile found = SeriesJson.parsePercentile(json);
     Measure.Kind measure = SeriesJson.measureOf(json);
+    List<FilterEdit> edits = SeriesJson.editsOf(json);
+    noteEdits(edits, output);
+    if (key == null) {
+      noteLacking(client, id, found, range.top(), output);
+    } else if (found.keys().isEmpty()) {
+      explainUnlistedKey(client, id, output);
+    }
     if (output.isJson()) {
       output.json(json);
     } else if (!output.isForPeople()) {
-      output.csv(SeriesTable.of(found, measure));
+      output.csv(SeriesTable.withEdits(SeriesTable.of(found, measure), edits));
     } else {
       output.say(
           "Percentile %s of %s of %d min, in which %s missing."

@@ -1,17 +1,27 @@
 package org.highwater.cli.series;
 
+import static java.net.HttpURLConnection.HTTP_GONE;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.query.QueryNames;
+import org.highwater.cli.query.WantedKey;
 import org.highwater.cli.remote.Durations;
 import org.highwater.cli.remote.EpochTimes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
+import org.highwater.core.history.FilterEdit;
 import org.highwater.core.history.Resolution;
 import org.highwater.core.history.SeriesRange;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Option;
@@ -95,6 +105,36 @@ abstract class RangeCommand extends RemoteCommand {
   /** For a range whose five-minute steps are gone, if no step was given. */
   Resolution stepOfAnOldRange() {
     return Resolution.HOUR;
+  }
+
+  /** Says where the query counted other traffic than its present text does. */
+  static void noteEdits(List<FilterEdit> edits, Output output) {
+    for (FilterEdit edit : edits) {
+      Instant by = Instant.ofEpochMilli(edit.byMs());
+      output.note(
+          edit.formerText().isEmpty()
+              ? "Some versions from before %s are no longer on record, and may have had other filters."
+                  .formatted(by)
+              : "Its filter was edited. Until %s it counted: %s".formatted(by, edit.formerText()));
+    }
+  }
+
+  /** Empty if only the series is left of a cancelled query. */
+  static Optional<Query> queryOf(HighwaterClient client, String id) {
+    try {
+      return Optional.of(QueryJson.parse(client.query(id).json().path("query")));
+    } catch (ProblemException e) {
+      if (e.status() != HTTP_NOT_FOUND && e.status() != HTTP_GONE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  /** For a {@code --key} that no step lists. A mistyped one must not seem to have been idle. */
+  final void explainUnlistedKey(HighwaterClient client, String id, Output output) {
+    queryOf(client, id).ifPresent(query -> new WantedKey(client, query, key).requirePossible());
+    output.note("No step of that range lists %s.".formatted(key));
   }
 
   /** A sum over so many epochs, as in {@code 12.3 Gbps}. */

@@ -8,6 +8,7 @@ import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.history.FilterEdit;
 import org.highwater.core.history.Point;
 import org.highwater.core.history.SeriesRange;
 import org.highwater.core.json.SeriesJson;
@@ -33,10 +34,15 @@ public final class SeriesCommand extends RangeCommand {
     JsonNode json = client.seriesJson(id, range);
     List<Point> points = SeriesJson.parsePoints(json);
     Measure.Kind measure = SeriesJson.measureOf(json);
+    List<FilterEdit> edits = SeriesJson.editsOf(json);
+    noteEdits(edits, output);
+    if (key != null && points.stream().allMatch(point -> point.keys().isEmpty())) {
+      explainUnlistedKey(client, id, output);
+    }
     if (output.isJson()) {
       output.json(json);
     } else if (!output.isForPeople()) {
-      output.csv(SeriesTable.of(points, measure));
+      output.csv(SeriesTable.withEdits(SeriesTable.of(points, measure), edits));
     } else if (points.isEmpty()) {
       output.say("No step begins in that range. A step appears about a minute after its end.");
     } else {

@@ -274,6 +274,7 @@ paths:
                 properties:
                   measure: {enum: [bytes, packets]}
                   omitted_upper: {type: array, items: {type: number}, description: "For each point, the most that a key can have which this reply does not show there, whether unlisted or left out by top or key."}
+                  filter_edits: {$ref: "#/components/schemas/FilterEdits"}
                   points:
                     type: array
                     items:
@@ -325,6 +326,7 @@ paths:
                   step_seconds: {type: integer}
                   points: {type: integer}
                   partial_points: {type: integer, description: "Points that cover only a part of their step, as a query's first and last may."}
+                  filter_edits: {$ref: "#/components/schemas/FilterEdits"}
                   gaps: {type: integer}
                   delta: {type: number, description: The points' deltas added up.}
                   keys:
@@ -1400,6 +1402,15 @@ components:
               needed_for_removal: {type: object, additionalProperties: {type: array, items: {type: string}}, description: "By coordinator without a vote, the certificates that it has used."}
 
   schemas:
+    FilterEdits:
+      type: array
+      description: The edits of the query's filter since the range began; absent if there are none. CSV then has their times in a last column, filter_edited.
+      items:
+        type: object
+        required: [by_ms, former_text]
+        properties:
+          by_ms: {type: integer}
+          former_text: {type: string, description: The query until then. Empty if those versions are no longer on record.}
     Incident:
       type: object
       description: A listing has only the required fields.
@@ -1474,7 +1485,7 @@ components:
       properties:
         value: {type: number}
         lower: {type: number}
-        upper: {type: [number, "null"], description: Null for a peak that counts only the listed keys inside a wider target.}
+        upper: {type: [number, "null"], description: "Null for a peak that counts only some keys or filtered traffic of the target, or that is a window's mean."}
         unit: {enum: [bps, pps, distinct]}
         at: {type: string, format: date-time, description: The start of its epoch.}
         key: {type: array, description: "This and the next two: in a breakdown.", items: {type: string}}

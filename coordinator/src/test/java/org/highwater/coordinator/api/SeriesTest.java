@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
@@ -785,6 +786,32 @@ class SeriesTest extends TwoNodes {
     assertThat(point.keys()).isNotEmpty();
     assertThat(point.unlistedUpper())
         .isGreaterThanOrEqualTo(12.0 * Collections.max(ports.values()));
+  }
+
+  @Test
+  void aSeriesAndItsPercentileNameAnEditOfTheFilterButNoOther() {
+    play(a, 40);
+    edit("{\"name\": \"ports\"}");
+    assertThat(series(a, 60, "").json().has("filter_edits")).isFalse();
+
+    long editedMs = Epochs.startMs(edit("{\"filter\": {\"proto\": [17]}}").number("from_epoch"));
+    String percentile = "/v1/queries/%s/percentile?step_seconds=60&from_ms=%d&to_ms=%d";
+    for (String path :
+        List.of(percentile, percentile.replace("percentile", "series")).stream()
+            .map(form -> form.formatted(id, startMs, startMs + 2 * MINUTE_MS))
+            .toList()) {
+      assertThat(SeriesJson.editsOf(a.get(path).json()))
+          .singleElement()
+          .matches(edit -> edit.byMs() == editedMs && edit.formerText().startsWith("SELECT"));
+      assertThat(a.get(path + "&format=csv").raw().body())
+          .contains(",filter_edited\r\n", "," + Instant.ofEpochMilli(editedMs) + "\r\n");
+    }
+  }
+
+  private Node.Response edit(String patch) {
+    Node.Response reply = a.send(Node.ADMIN, "PATCH", "/v1/queries/" + id, patch);
+    assertThat(reply.status()).isEqualTo(200);
+    return reply;
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.history.FilterEdit;
 import org.highwater.core.history.Percentile;
 import org.highwater.core.history.Point;
 import org.highwater.core.query.Measure;
@@ -18,9 +19,14 @@ public final class SeriesJson {
    * @param omittedUppers for each point, the most that a key can have which is not among its keys
    */
   public static void write(
-      JsonGenerator json, List<Point> points, List<Double> omittedUppers, Measure.Kind measure)
+      JsonGenerator json,
+      List<Point> points,
+      List<Double> omittedUppers,
+      Measure.Kind measure,
+      List<FilterEdit> edits)
       throws IOException {
     json.writeStartObject();
+    writeEdits(json, edits);
     json.writeStringField("measure", measure.name().toLowerCase(Locale.ROOT));
     json.writeArrayFieldStart("omitted_upper");
     for (double upper : omittedUppers) {
@@ -46,9 +52,11 @@ public final class SeriesJson {
     json.writeEndObject();
   }
 
-  public static void write(JsonGenerator json, Percentile percentile, Measure.Kind measure)
+  public static void write(
+      JsonGenerator json, Percentile percentile, Measure.Kind measure, List<FilterEdit> edits)
       throws IOException {
     json.writeStartObject();
+    writeEdits(json, edits);
     json.writeStringField("measure", measure.name().toLowerCase(Locale.ROOT));
     json.writeNumberField("step_seconds", percentile.stepSeconds());
     json.writeNumberField("points", percentile.points());
@@ -67,6 +75,28 @@ public final class SeriesJson {
     }
     json.writeEndArray();
     json.writeEndObject();
+  }
+
+  private static void writeEdits(JsonGenerator json, List<FilterEdit> edits) throws IOException {
+    if (edits.isEmpty()) {
+      return;
+    }
+    json.writeArrayFieldStart("filter_edits");
+    for (FilterEdit edit : edits) {
+      json.writeStartObject();
+      json.writeNumberField("by_ms", edit.byMs());
+      json.writeStringField("former_text", edit.formerText());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  /** Those since the range of a series or a percentile began, oldest first. */
+  public static List<FilterEdit> editsOf(JsonNode json) {
+    return json.path("filter_edits")
+        .valueStream()
+        .map(edit -> new FilterEdit(edit.path("by_ms").asLong(), edit.path("former_text").asText()))
+        .toList();
   }
 
   /** In bits or packets a second. */

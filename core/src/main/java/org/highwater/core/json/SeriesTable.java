@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.history.FilterEdit;
 import org.highwater.core.history.Percentile;
 import org.highwater.core.history.Point;
 import org.highwater.core.query.Measure;
@@ -71,6 +72,20 @@ public final class SeriesTable {
               percentile.partialPoints(),
               percentile.stepSeconds()));
     }
+    return rows;
+  }
+
+  /** Adds a last column if the filter was edited, so that a file which is passed on says so. */
+  public static List<List<Object>> withEdits(List<List<Object>> table, List<FilterEdit> edits) {
+    if (edits.isEmpty()) {
+      return table;
+    }
+    String times =
+        edits.stream()
+            .map(edit -> Instant.ofEpochMilli(edit.byMs()).toString())
+            .collect(Collectors.joining(" "));
+    List<List<Object>> rows = new ArrayList<>();
+    table.forEach(cells -> rows.add(row(cells, rows.isEmpty() ? "filter_edited" : times)));
     return rows;
   }
 

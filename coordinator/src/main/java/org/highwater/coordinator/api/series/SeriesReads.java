@@ -3,6 +3,7 @@ package org.highwater.coordinator.api.series;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -14,14 +15,18 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.query.Queries;
+import org.highwater.core.history.FilterEdit;
 import org.highwater.core.history.Resolution;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
 import org.highwater.language.KeyText;
+import org.highwater.language.QueryText;
 import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.Series;
 import org.highwater.state.history.SeriesReader;
+import org.highwater.state.model.QueryVersion;
 import org.highwater.state.model.StoredQuery;
 
 /** A kept query's series, and percentiles over it. */
@@ -106,7 +111,9 @@ public final class SeriesReads {
     requireKept(series, fromMs, stepMinutes);
     Query shape = series.shape();
     SeriesReader.Selection selection = selection(call, shape);
-    SeriesFormat format = SeriesFormat.askedIn(call, shape);
+    List<FilterEdit> edits =
+        isOutlasted ? List.of() : filterEditsAfter(fromMs, Queries.find(backend, id).versions());
+    SeriesFormat format = SeriesFormat.askedIn(call, shape, edits);
     return new Continued(
         Work.SERIES,
         () -> {
@@ -133,6 +140,27 @@ public final class SeriesReads {
             throw new Problem(Problem.Kind.UNAVAILABLE, "cannot read the series: " + e);
           }
         });
+  }
+
+  /**
+   * Those after the range's end too, since the query's present text is then not what it counted.
+   */
+  private static List<FilterEdit> filterEditsAfter(long fromMs, List<QueryVersion> versions) {
+    List<FilterEdit> edits = new ArrayList<>();
+    for (int i = 1; i < versions.size(); i++) {
+      PlannedQuery before = versions.get(i - 1).planned();
+      PlannedQuery after = versions.get(i).planned();
+      long byMs = Epochs.startMs(after.firstEpoch());
+      if (byMs <= fromMs || after.isPendingEdit()) {
+        continue;
+      }
+      if (after.queryVersion() > before.queryVersion() + 1) {
+        edits.add(new FilterEdit(byMs, ""));
+      } else if (!before.query().filter().equals(after.query().filter())) {
+        edits.add(new FilterEdit(byMs, QueryText.print(before.query())));
+      }
+    }
+    return edits;
   }
 
   private static long required(Call call, String name) {
