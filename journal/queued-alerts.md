@@ -34,6 +34,19 @@ Folding drops only alerts that both fired and ended. The hard part is that a req
 
 So a folded queue has its marked alerts, about 200 for what is or was firing, and one summary. That floor comes on top of the limits.
 
+## On disk
+
+Those limits are now only the heap's. Beyond them a queue goes on in the state's store, as a linked list of pages (`AlertPages`), and is folded only when a million events of its owner wait there. The options were weighed by reasoning.
+
+| option | why not |
+| --- | --- |
+| Compress the queue in the heap | It is still in every snapshot, and gains a factor of about ten. |
+| Write to disk just what would be folded | A key's alerts would no longer arrive in order. |
+| A new column family | RocksDB opens a checkpoint only if it is given all its families, so an earlier release could not load a snapshot in a rolling upgrade. |
+| **Pages in the default family, which was unused** | Chosen. |
+
+The store can only drop rows below a key. So pages are numbered by all the alerts ever written, and the limit for all owners is the distance from the oldest live page. A backup and a replaced webhook must know what may be firing there. For that a chain keeps in memory its events whose other halves are outside it, about two for each key that its rule follows.
+
 ## After a restore
 
 A backup cannot name an alert that fired after it ([A-981](bugs/A-981-alert-after-a-backup-is-never-resolved.md)). The new event says "every alert of another cluster is over". It names the present cluster, not the former one: a backup does not know how many came between, and a repeat then ends nothing new.

@@ -1,6 +1,6 @@
 # C-4208: Setting a destination to another kind loses alerts
 
-**Open.**
+**Fixed.**
 
 **Found by** a model that tested the clients and connectors and had not written them.
 
@@ -8,6 +8,9 @@
 
 **Cause.** `AlertState.put` clears the queues, since leases say only what holds now. And nothing queues the firing alerts when a destination becomes a webhook.
 
-**Fix.** None was built; this is only reasoned. Refusing the change while events wait would keep an operator from replacing a dead webhook, so the ended incidents should be sent to the Alertmanager. Queueing the saved firing tracks is not enough for the other direction: progress under leases is saved only once an epoch, and a late save can land after the change. Meanwhile, add a destination under another name, with its own rules.
+**Fix.** At a change between events and leases, each rule goes on from its saved progress. A new webhook's queue gets what is firing by then, and the later answers are read again. The change also raises the count by which the state takes a rule's news, so a late save that was worked out for the former kind passes over nothing.
+The alerts that ended unheard stay queued, and an Alertmanager is sent them as resolved, unless the same key is firing again. `mitigate` would tell nobody of them, so it cannot take the name while any wait. Commands of earlier releases, and those before an upgrade is finalized, keep their old outcome.
 
-**Test.** `QueuedAlertsTest.anAlertmanagerThatBecomesAWebhookIsToldWhatIsFiring` is marked as expected to fail. `aWebhookThatBecomesAnAlertmanagerLeavesNoQueueBehind` beside it asserts the other loss, and must change with the fix.
+**Test.** `AlertDeliveryTest.aWebhookThatReplacesAnAlertmanagerInAFloodHearsOfItAndOfItsEnd` and `anAlertmanagerThatReplacesADeadWebhookHearsOfWhatWaited`, and four in `QueuedAlertsTest`. The test that asserted the loss now asserts it only of an earlier release's command. The tester's script and its control pass on real processes.
+
+**Cost.** None while kinds stay as they are. Alertmanager pages nobody for an alert that reaches it as resolved, as after an outage of its own.

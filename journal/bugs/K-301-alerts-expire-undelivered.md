@@ -24,8 +24,10 @@ A webhook's rules now follow the answers whatever the webhook does, and their al
 
 One more command in the log for each request that a webhook accepts, and up to about 8 MB of heap for an owner whose webhook is down.
 
+## Beyond the heap's room
+
+Beyond 20,000 waiting events of one owner, alerts that began and ended were folded into a count. A queue now [goes on on disk](../queued-alerts.md#on-disk). `AlertQueuesTest.everyAlertOfALongOutageIsKept` failed without that, and `QueuedAlertsTest.aQueueOnDiskOutlastsASnapshotAndKnowsWhatItsWebhookMayHoldAsFiring` holds it to a model.
+
 ## Still open
 
-Beyond 20,000 waiting events of one owner, alerts that began and ended are folded into a count. `AlertQueuesTest.everyAlertOfALongOutageIsKept` is marked as expected to fail.
-
-Two fixes were weighed, and neither was built. A rule could stop reading answers while its queue is full, since those are kept for an hour. But then a new attack would wait behind the backlog, and its incident would not open. Or the queues could move from the snapshot to a table on disk, which needs a migration and a share of the disk's budget. That is the one to build.
+The disk's room is a million events for an owner, and five million for all. Beyond that, and until an upgrade is finalized, alerts are still folded. `AlertQueuesTest.everyAlertIsKeptThoughTheRoomOnDiskIsUsedUp` is marked as expected to fail. No finite disk holds every outage, so what is left to choose is the number.

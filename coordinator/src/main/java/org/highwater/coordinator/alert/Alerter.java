@@ -241,7 +241,7 @@ public final class Alerter implements AutoCloseable {
           case Destination.Alertmanager _, Destination.Mitigator _ ->
               known instanceof LeaseDelivery
                   ? known
-                  : new LeaseDelivery(state, webhooks, meters, this::wake);
+                  : new LeaseDelivery(state, webhooks, meters, this::append, this::wake);
         };
     deliveries.put(destination.getName(), delivery);
     return delivery;

@@ -7,14 +7,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.highwater.core.query.Query;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertQueue;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.FiringTracks;
+import org.highwater.state.message.QueuedAlert;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +38,17 @@ final class LeaseDelivery extends DeliveryQueue {
   private long lastRuleServed;
   private @Nullable CompletableFuture<WebhookClient.Result> attempt;
 
-  LeaseDelivery(ClusterState state, WebhookClient webhooks, Meters meters, Runnable wake) {
+  private final Saver saver;
+
+  /** For the queued alerts in {@link #repeats}. */
+  private final AlertsDelivered.Builder receipt = AlertsDelivered.newBuilder();
+
+  private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
+
+  LeaseDelivery(
+      ClusterState state, WebhookClient webhooks, Meters meters, Saver saver, Runnable wake) {
     super(state, webhooks, meters, wake);
+    this.saver = saver;
   }
 
   @Override
@@ -66,7 +79,8 @@ final class LeaseDelivery extends DeliveryQueue {
     }
     if (attempt == null) {
       gather(destination, rules, reader, nowMs);
-      repeats = AlertState.announcesRoutes(destination) ? List.of() : dueRepeats(nowMs);
+      repeats = new ArrayList<>(queuedEnds(rules));
+      repeats.addAll(AlertState.announcesRoutes(destination) ? List.of() : dueRepeats(nowMs));
       if (batch.isEmpty() && repeats.isEmpty()) {
         succeeded(nowMs);
       } else if (maySendAt(nowMs)) {
@@ -75,6 +89,35 @@ final class LeaseDelivery extends DeliveryQueue {
       }
     }
     lookAhead(rules, reader);
+  }
+
+  /**
+   * The alerts that ended while this was a webhook, and that it never accepted. A key that has a
+   * lease by now is left out, since its earlier end would take that away.
+   */
+  private List<Alert> queuedEnds(List<AlertRule> rules) {
+    receipt.clear();
+    List<Alert> ends = new ArrayList<>();
+    for (AlertRule rule : saving.isDone() ? rules : List.<AlertRule>of()) {
+      AlertQueue queue = state.alerts().queueOf(rule);
+      int count = Math.min(queue.getSendable(), BATCH_ALERTS - ends.size());
+      if (count == 0) {
+        continue;
+      }
+      Query query = Payloads.queryOf(rule, state);
+      Set<String> leased =
+          AlertState.firingIn(super.progressOf(rule)).stream()
+              .map(AlertTrack::getKey)
+              .collect(Collectors.toSet());
+      for (QueuedAlert one : queue.getAlertsList().subList(0, count)) {
+        Alert end = new Alert(rule, query, one.getTrack(), false, one.getEpoch());
+        if (!one.getFiring() && !leased.contains(end.isAboutKey() ? end.track().getKey() : "")) {
+          ends.add(end);
+        }
+        receipt.putAccepted(rule.getNumber(), one.getSequence());
+      }
+    }
+    return ends;
   }
 
   private List<Alert> dueRepeats(long nowMs) {
@@ -135,6 +178,9 @@ final class LeaseDelivery extends DeliveryQueue {
 
   private void succeeded(long nowMs) {
     resolved.repeated(repeats, nowMs);
+    if (receipt.getAcceptedCount() > 0) {
+      saving = saver.save(receipt.build());
+    }
     for (RuleOutbox outbox : batch) {
       meters.sent.increment(outbox.alerts().size());
       outbox.accepted();

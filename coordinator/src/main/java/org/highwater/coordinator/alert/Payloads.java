@@ -21,6 +21,7 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.alert.AlertQueues;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
@@ -127,7 +128,7 @@ public final class Payloads {
             .map(alertOf)
             .map(Alert::incident)
             .collect(Collectors.toCollection(HashSet::new));
-    state.alerts().queueOf(rule).getAlertsList().stream()
+    AlertQueues.outlineOf(state.alerts().queueOf(rule)).stream()
         .filter(QueuedAlert::getFiring)
         .forEach(queued -> delivered.remove(Alert.incident(rule, queued.getTrack())));
     List<ObjectNode> firing = new ArrayList<>();

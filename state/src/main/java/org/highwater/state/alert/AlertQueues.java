@@ -8,19 +8,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.state.message.AlertQueue;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.QueuedAlert;
+import org.highwater.state.message.SavedAlerts;
+import org.highwater.state.store.Tables;
 
 /**
  * The alerts that wait for their webhooks, in a queue for each rule: a transactional outbox. The
  * log's thread changes them, and any thread may read.
  *
- * <p>While an owner has too many waiting, a queue that grows is folded. Of the alerts that both
- * fired and were resolved in its unsent part, only each key's newest stays, and if that is not
- * enough, none does. One summary counts the others. An alert that is still firing is never folded,
- * and neither is the end of one that the webhook may have heard of.
+ * <p>While an owner has too many waiting in memory, a queue grows on disk, in {@link AlertPages}.
+ * Once that room is used up too, it is folded. Of the alerts that both fired and were resolved in
+ * its unsent part, only each key's newest stays, and if that is not enough, none does. One summary
+ * counts the others. An alert that is still firing is never folded, and neither is the end of one
+ * that the webhook may have heard of.
  */
 public final class AlertQueues {
   /** At about 400 bytes each, 8 MB of heap. The slowest webhook accepts as many in a minute. */
@@ -28,6 +33,12 @@ public final class AlertQueues {
 
   /** Chosen by hand: five owners at their limit. */
   static final int MAX_IN_ALL = 5 * MAX_PER_OWNER;
+
+  /** About 100 MB of disk. A rule that changes all its keys in every epoch takes 7 hours for it. */
+  static final int MAX_PAGED_PER_OWNER = 1_000_000;
+
+  /** As for memory. It counts delivered alerts too, for as long as an older one waits. */
+  static final int MAX_PAGED_IN_ALL = 5 * MAX_PAGED_PER_OWNER;
 
   /** An owner's rules share this many alerts that may be sent, which fill the largest request. */
   private static final int SENDABLE_PER_OWNER = 4_000;
@@ -42,8 +53,32 @@ public final class AlertQueues {
 
   private final Map<Long, AlertQueue> queues = new ConcurrentSkipListMap<>();
 
-  public AlertQueues(List<AlertQueue> saved) {
-    saved.forEach(queue -> queues.put(queue.getRule(), queue));
+  private final AlertPages pages;
+
+  public AlertQueues(SavedAlerts saved, Tables store) {
+    pages = new AlertPages(store, saved.getLastPage());
+    saved.getQueuesList().forEach(queue -> queues.put(queue.getRule(), queue));
+  }
+
+  /** How many events wait in it. */
+  public static int lengthOf(AlertQueue queue) {
+    return inMemory(queue) + queue.getPaged().getCount();
+  }
+
+  private static int inMemory(AlertQueue queue) {
+    return queue.getAlertsCount() + queue.getLaterCount();
+  }
+
+  /** Its events, without those of alerts that both begin and end on disk. */
+  public static List<QueuedAlert> outlineOf(AlertQueue queue) {
+    return Stream.of(
+            queue.getAlertsList(), queue.getPaged().getUnpairedList(), queue.getLaterList())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  public long lastPage() {
+    return pages.lastPage();
   }
 
   public List<AlertQueue> all() {
@@ -54,60 +89,109 @@ public final class AlertQueues {
     return queues.getOrDefault(rule, AlertQueue.getDefaultInstance());
   }
 
+  /** Whether an alert that has ended may be among those that wait. */
+  public boolean hasEnded(long rule) {
+    return of(rule).hasPaged() || !endedIn(of(rule)).isEmpty();
+  }
+
+  private static Set<AlertIdentity> endedIn(AlertQueue queue) {
+    return outlineOf(queue).stream()
+        .filter(alert -> !alert.getFiring())
+        .map(alert -> AlertIdentity.of(alert.getTrack()))
+        .collect(Collectors.toSet());
+  }
+
   public void remove(long rule) {
-    queues.remove(rule);
+    AlertQueue removed = queues.remove(rule);
+    if (removed != null && removed.hasPaged()) {
+      pages.dropBelow(oldestPage());
+    }
+  }
+
+  private long oldestPage() {
+    return queues.values().stream()
+        .filter(AlertQueue::hasPaged)
+        .mapToLong(queue -> queue.getPaged().getFirstPage())
+        .min()
+        .orElse(pages.lastPage() + 1);
   }
 
   /** Empties a queue. Its numbers go on, so that a late receipt accepts no later alert. */
   public void clear(long rule) {
     queues.computeIfPresent(
-        rule, (number, queue) -> queue.toBuilder().clearAlerts().clearSendable().build());
+        rule,
+        (number, queue) ->
+            queue.toBuilder().clearAlerts().clearPaged().clearLater().clearSendable().build());
   }
 
-  /** Begins the changes of one command, by counting what each owner has. */
-  public Changes change(Collection<AlertRule> rules) {
-    return new Changes(rules);
+  /**
+   * Begins the changes of one command, by counting what each owner has.
+   *
+   * @param usesDisk false while a coordinator of an earlier release may apply the same command
+   */
+  public Changes change(Collection<AlertRule> rules, boolean usesDisk) {
+    return new Changes(rules, usesDisk);
   }
 
   /** The changes that one command makes. */
   public final class Changes {
     private final Map<String, Integer> rulesByOwner = new HashMap<>();
     private final Map<String, Integer> waitingByOwner = new HashMap<>();
+    private final Map<String, Integer> pagedByOwner = new HashMap<>();
+    private final boolean usesDisk;
     private int waiting;
 
-    private Changes(Collection<AlertRule> rules) {
+    private Changes(Collection<AlertRule> rules, boolean usesDisk) {
+      this.usesDisk = usesDisk;
       for (AlertRule rule : rules) {
         rulesByOwner.merge(rule.getOwner(), 1, Integer::sum);
-        count(rule, of(rule.getNumber()).getAlertsCount());
+        count(rule, of(rule.getNumber()), 1);
       }
     }
 
     public void append(AlertRule rule, List<QueuedAlert> raised) {
       AlertQueue before = of(rule.getNumber());
-      List<QueuedAlert> alerts = new ArrayList<>(before.getAlertsList());
+      List<QueuedAlert> alerts =
+          new ArrayList<>(before.hasPaged() ? before.getLaterList() : before.getAlertsList());
       long sequence = before.getLastSequence();
       for (QueuedAlert alert : raised) {
         alerts.add(alert.toBuilder().setSequence(++sequence).build());
       }
-      int sendable = sendable(rule, before.getSendable(), alerts.size());
+      AlertQueue.Builder after = before.toBuilder().clearLater();
+      List<QueuedAlert> unsent = alerts;
+      if (!before.hasPaged()) {
+        int sendable = sendable(rule, before.getSendable(), alerts.size());
+        after.clearAlerts().addAllAlerts(alerts.subList(0, sendable)).setSendable(sendable);
+        unsent = alerts.subList(sendable, alerts.size());
+      }
       int room =
-          before.getAlertsCount()
+          inMemory(before)
+              - after.getAlertsCount()
               + Math.min(
                   MAX_PER_OWNER - waitingByOwner.getOrDefault(rule.getOwner(), 0),
                   MAX_IN_ALL - waiting);
-      List<QueuedAlert> unsent = alerts.subList(sendable, alerts.size());
-      for (boolean keepsNewest : List.of(true, false)) {
-        if (sendable + unsent.size() > room) {
-          unsent = fold(unsent, keepsNewest, ++sequence);
+      if ((before.hasPaged() || unsent.size() > room) && fitsOnDisk(rule, unsent.size())) {
+        for (int from = 0; from < unsent.size(); from += MOST_SENDABLE) {
+          List<QueuedAlert> page =
+              unsent.subList(from, Math.min(unsent.size(), from + MOST_SENDABLE));
+          after.setPaged(pages.append(after.getPaged(), page));
+        }
+        unsent = List.of();
+      } else {
+        for (boolean keepsNewest : List.of(true, false)) {
+          if (unsent.size() > room) {
+            unsent = fold(unsent, keepsNewest, ++sequence);
+          }
         }
       }
-      put(
-          rule,
-          AlertQueue.newBuilder()
-              .addAllAlerts(alerts.subList(0, sendable))
-              .addAllAlerts(unsent)
-              .setSendable(sendable)
-              .setLastSequence(sequence));
+      after.setLastSequence(sequence);
+      put(rule, after.hasPaged() ? after.addAllLater(unsent) : after.addAllAlerts(unsent));
+    }
+
+    private boolean fitsOnDisk(AlertRule rule, int more) {
+      return usesDisk
+          && pagedByOwner.getOrDefault(rule.getOwner(), 0) + more <= MAX_PAGED_PER_OWNER
+          && pages.lastPage() - oldestPage() + more <= MAX_PAGED_IN_ALL;
     }
 
     /** The webhook has accepted the rule's alerts up to and including this one. */
@@ -116,12 +200,35 @@ public final class AlertQueues {
       List<QueuedAlert> left =
           before.getAlertsList().stream().dropWhile(one -> one.getSequence() <= sequence).toList();
       int stillSendable = before.getSendable() - (before.getAlertsCount() - left.size());
-      put(
-          rule,
-          before.toBuilder()
-              .clearAlerts()
-              .addAllAlerts(left)
-              .setSendable(sendable(rule, stillSendable, left.size())));
+      putRefilled(rule, left, stillSendable);
+    }
+
+    /** For a destination that takes leases from now on, which tell it what is still firing. */
+    public void keepOnlyEnded(AlertRule rule) {
+      AlertQueue before = of(rule.getNumber());
+      Set<AlertIdentity> ended = endedIn(before);
+      List<QueuedAlert> left =
+          before.getAlertsList().stream()
+              .filter(one -> ended.contains(AlertIdentity.of(one.getTrack())))
+              .toList();
+      putRefilled(rule, left, Math.min(before.getSendable(), left.size()));
+    }
+
+    /** Replaces the front of a queue, and reads as many pages as the rule may send. */
+    private void putRefilled(AlertRule rule, List<QueuedAlert> front, int stillSendable) {
+      AlertQueue before = of(rule.getNumber());
+      AlertQueue.Builder queue = before.toBuilder().clearAlerts().addAllAlerts(front);
+      while (queue.hasPaged() && queue.getAlertsCount() < sendable(rule, 0, Integer.MAX_VALUE)) {
+        AlertPages.Taken taken = pages.takeFirst(queue.getPaged());
+        queue.addAllAlerts(taken.alerts()).setPaged(taken.rest());
+        if (taken.rest().getCount() == 0) {
+          queue.clearPaged().addAllAlerts(before.getLaterList()).clearLater();
+        }
+      }
+      put(rule, queue.setSendable(sendable(rule, stillSendable, queue.getAlertsCount())));
+      if (queue.getPaged().getCount() < before.getPaged().getCount()) {
+        pages.dropBelow(oldestPage());
+      }
     }
 
     private int sendable(AlertRule rule, int already, int length) {
@@ -130,13 +237,15 @@ public final class AlertQueues {
     }
 
     private void put(AlertRule rule, AlertQueue.Builder queue) {
-      count(rule, queue.getAlertsCount() - of(rule.getNumber()).getAlertsCount());
+      count(rule, of(rule.getNumber()), -1);
       queues.put(rule.getNumber(), queue.setRule(rule.getNumber()).build());
+      count(rule, of(rule.getNumber()), 1);
     }
 
-    private void count(AlertRule rule, int more) {
-      waiting += more;
-      waitingByOwner.merge(rule.getOwner(), more, Integer::sum);
+    private void count(AlertRule rule, AlertQueue queue, int sign) {
+      waiting += sign * inMemory(queue);
+      waitingByOwner.merge(rule.getOwner(), sign * inMemory(queue), Integer::sum);
+      pagedByOwner.merge(rule.getOwner(), sign * queue.getPaged().getCount(), Integer::sum);
     }
   }
 

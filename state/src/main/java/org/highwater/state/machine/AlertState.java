@@ -41,10 +41,14 @@ import org.highwater.state.message.SavedAlerts;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredQuery;
+import org.highwater.state.store.Tables;
 
 /** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */
 public final class AlertState {
-  /** From this wire version on, every coordinator checks rules in the log, and can change them. */
+  /**
+   * From this wire version on, every coordinator checks rules in the log, can change them, and
+   * keeps long queues on disk.
+   */
   public static final int CHANGES_FROM_WIRE_VERSION = 10;
 
   private static final long PAUSED = Long.MAX_VALUE;
@@ -65,12 +69,12 @@ public final class AlertState {
   private final FormerWebhooks formerWebhooks;
   private long lastNumber;
 
-  AlertState(SavedAlerts saved) {
+  AlertState(SavedAlerts saved, Tables store) {
     formerWebhooks = new FormerWebhooks(saved.getFormerWebhooksList());
-    queues = new AlertQueues(saved.getQueuesList());
+    queues = new AlertQueues(saved, store);
     owedRestart.addAll(saved.getOwedRestartList());
     lastNumber = saved.getLastNumber();
-    saved.getDestinationsList().forEach(this::put);
+    saved.getDestinationsList().forEach(one -> destinations.put(one.getName(), one));
     saved.getRulesList().forEach(rule -> rules.put(rule.getNumber(), rule));
     saved.getProgressList().forEach(one -> progress.put(one.getRule(), one));
     noteSent(saved.getSentList());
@@ -105,6 +109,11 @@ public final class AlertState {
   /** Whether it is declared to be {@code highwater mitigate}. */
   public static boolean announcesRoutes(AlertDestination destination) {
     return Destination.of(destination).routes().isPresent();
+  }
+
+  /** The first epoch whose answer an alert stands for. */
+  public static long firstEpochOf(AlertTrack track) {
+    return track.getEarlierEpoch() == 0 ? track.getSinceEpoch() : track.getEarlierEpoch();
   }
 
   /** The alerts that are firing, whether or not their destination has accepted them. */
@@ -279,10 +288,54 @@ public final class AlertState {
     }
   }
 
+  /**
+   * Sets a destination. If it changes between events and leases, its rules go on from their saved
+   * progress. A webhook is first told what is firing by then, and an Alertmanager what ended
+   * unheard.
+   */
   void put(AlertDestination destination) {
+    String name = destination.getName();
+    boolean toLeases = holdsLeases(destination);
+    List<AlertRule> users =
+        rules.values().stream().filter(rule -> rule.getDestination().equals(name)).toList();
+
+    if (toLeases != sendsLeasesTo(name)) {
+      AlertQueues.Changes changes = queues.change(rules.values(), true);
+      for (AlertRule rule : users) {
+        AlertProgress saved = progressOf(rule);
+        if (toLeases) {
+          changes.keepOnlyEnded(rule);
+        } else {
+          changes.append(rule, firingsOf(saved));
+        }
+        // News that was worked out for the former kind no longer follows on.
+        progress.put(rule.getNumber(), saved.toBuilder().setRaised(saved.getRaised() + 1).build());
+        forgetIfDone(rule);
+      }
+    }
+    destinations.put(name, destination);
+    if (toLeases) {
+      owedRestart.remove(name);
+    }
+  }
+
+  private static List<QueuedAlert> firingsOf(AlertProgress saved) {
+    return saved.getTracksList().stream()
+        .filter(AlertTrack::getFiring)
+        .map(
+            track ->
+                QueuedAlert.newBuilder()
+                    .setFiring(true)
+                    .setEpoch(Math.max(saved.getNextEpoch() - 1, track.getSinceEpoch()))
+                    .setTrack(track)
+                    .build())
+        .toList();
+  }
+
+  /** As {@link #put} was for the commands of earlier releases, which must keep their outcomes. */
+  void putDroppingQueues(AlertDestination destination) {
     destinations.put(destination.getName(), destination);
     if (holdsLeases(destination)) {
-      // Leases say only what holds now, so the events that waited for a webhook have no use.
       owedRestart.remove(destination.getName());
       for (AlertRule rule : rules()) {
         if (rule.getDestination().equals(destination.getName())) {
@@ -290,6 +343,19 @@ public final class AlertState {
           forgetIfDone(rule);
         }
       }
+    }
+  }
+
+  /** Refuses a destination that would take the waiting alerts and show them to nobody. */
+  void requireHearerFor(AlertDestination next) {
+    if (announcesRoutes(next)
+        && rules.values().stream()
+            .filter(rule -> rule.getDestination().equals(next.getName()))
+            .anyMatch(rule -> queues.hasEnded(rule.getNumber()))) {
+      throw new CommandRejectedException(
+          Code.CONFLICT,
+          "alerts that have ended still wait for %s, and mitigate would tell nobody of them: give it another name"
+              .formatted(next.getName()));
     }
   }
 
@@ -527,8 +593,9 @@ public final class AlertState {
     }
   }
 
-  void delivered(AlertsDelivered news) {
-    AlertQueues.Changes changes = queues.change(rules.values());
+  void delivered(AlertsDelivered news, int wireVersion) {
+    AlertQueues.Changes changes =
+        queues.change(rules.values(), wireVersion >= CHANGES_FROM_WIRE_VERSION);
     news.getProgressList().forEach(one -> advance(one, List.of(), changes));
     news.getRaisedList().forEach(one -> advance(one.getProgress(), one.getAlertsList(), changes));
     news.getAcceptedMap()
@@ -612,22 +679,23 @@ public final class AlertState {
     List<SentAlert> unsaved = sentOf(rule);
     AlertProgress saved = progressOf(rule);
     AlertQueue queue = queueOf(rule);
+    List<QueuedAlert> queued = AlertQueues.outlineOf(queue);
     SentAlert.Builder alert =
         SentAlert.newBuilder().setRule(rule.getNumber()).setEpoch(saved.getNextEpoch() - 1);
     Map<AlertIdentity, SentAlert> heard = new LinkedHashMap<>();
     Stream.concat(
             saved.getTracksList().stream().filter(AlertTrack::getFiring),
-            queue.getAlertsList().stream().map(QueuedAlert::getTrack))
+            queued.stream().map(QueuedAlert::getTrack))
         .filter(track -> track.getKind() != AlertTrack.Kind.FOLDED)
         .forEach(
             track ->
                 heard.put(
                     AlertIdentity.of(track), alert.setTrack(track).setAccepted(true).build()));
-    for (int i = 0; i < queue.getAlertsCount(); i++) {
-      AlertTrack track = queue.getAlerts(i).getTrack();
-      if (queue.getAlerts(i).getFiring() && i < queue.getSendable()) {
+    for (int i = 0; i < queued.size(); i++) {
+      AlertTrack track = queued.get(i).getTrack();
+      if (queued.get(i).getFiring() && i < queue.getSendable()) {
         heard.put(AlertIdentity.of(track), alert.setTrack(track).setAccepted(false).build());
-      } else if (queue.getAlerts(i).getFiring()) {
+      } else if (queued.get(i).getFiring()) {
         heard.remove(AlertIdentity.of(track));
       }
     }
@@ -704,6 +772,7 @@ public final class AlertState {
         .addAllFormerWebhooks(formerWebhooks.all())
         .addAllProgress(progress.values())
         .addAllQueues(queues.all())
+        .setLastPage(queues.lastPage())
         .addAllOwedRestart(owedRestart)
         .addAllDecisions(decisions.values().stream().flatMap(List::stream).toList())
         .addAllSent(sent.values().stream().flatMap(List::stream).toList())

@@ -392,7 +392,8 @@ public final class ClusterState implements ReplicatedState {
     switch (command.getKindCase()) {
       case FORM -> {}
       case PUBLISH -> publish(command.getPublish(), command.getTimestampMs());
-      case ALERTS_DELIVERED -> parts.alerts.delivered(command.getAlertsDelivered());
+      case ALERTS_DELIVERED ->
+          parts.alerts.delivered(command.getAlertsDelivered(), parts.cluster.wireVersion());
       case ROLL_UP ->
           parts.history.rollUp(
               command.getRollUp(),

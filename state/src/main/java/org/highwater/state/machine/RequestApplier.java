@@ -405,11 +405,16 @@ final class RequestApplier {
       case PUT_DESTINATION -> {
         if (checksRules(command)) {
           routeRules().checkDestination(command.getPutDestination());
+          parts.alerts.requireHearerFor(command.getPutDestination());
         }
         if (command.getCaller().getRules() >= 6) {
           parts.alerts.retireWebhookFor(command.getPutDestination());
         }
-        parts.alerts.put(command.getPutDestination());
+        if (checksRules(command)) {
+          parts.alerts.put(command.getPutDestination());
+        } else {
+          parts.alerts.putDroppingQueues(command.getPutDestination());
+        }
       }
       case REMOVE_DESTINATION ->
           parts.alerts.removeDestination(command.getRemoveDestination(), parts.queries);

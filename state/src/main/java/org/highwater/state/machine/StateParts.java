@@ -60,7 +60,7 @@ final class StateParts {
     answers = new AnswerState(store, saved.getAnswers());
     tokens = new TokenState(saved.getTokensList());
     audit = new AuditLog(store, saved.getAuditSequence(), saved.getAuditGapsMap());
-    alerts = new AlertState(saved.getAlerts());
+    alerts = new AlertState(saved.getAlerts(), store);
     incidents = new IncidentArchive(saved.getIncidents());
     history = new HistoryState(store, saved.getSeriesList(), saved.getAwaitedSeriesList());
     outcomes = new Outcomes(saved);

@@ -48,7 +48,10 @@ final class Database implements AutoCloseable {
     for (Table table : Table.values()) {
       descriptors.add(
           new ColumnFamilyDescriptor(
-              table.name().getBytes(StandardCharsets.US_ASCII),
+              // An earlier release cannot open a checkpoint with a family that it does not know.
+              table == Table.ALERT_PAGES
+                  ? RocksDB.DEFAULT_COLUMN_FAMILY
+                  : table.name().getBytes(StandardCharsets.US_ASCII),
               tuned(cache, writeBufferBytes(table))
                   // Each snapshot adds a tiny file to the audit log, and only this style joins
                   // them.
@@ -57,7 +60,7 @@ final class Database implements AutoCloseable {
                   // A file can be dropped only once it has left level 0.
                   .setLevel0FileNumCompactionTrigger(table == Table.AUDIT ? 4 : 1)));
     }
-    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuned(cache, MB)));
+
     DBOptions options =
         owned(new DBOptions())
             .setCreateIfMissing(true)
@@ -114,6 +117,7 @@ final class Database implements AutoCloseable {
       case ANSWERS -> 16 * MB;
       case PANES -> 8 * MB;
       case POSITIONS, AUDIT, POOLED_STEPS -> 2 * MB;
+      case ALERT_PAGES -> MB;
     };
   }
 

@@ -14,5 +14,7 @@ public enum Table {
   /** (epoch, query, revision) to a pane, until no window covers it and its minute is rolled up. */
   PANES,
   /** (minute, query, resolution) to the panes of a series' step, added up, until its hour ends. */
-  POOLED_STEPS
+  POOLED_STEPS,
+  /** (page) to some of a rule's alerts that wait for their webhook, and the next page's number. */
+  ALERT_PAGES
 }

@@ -2,7 +2,11 @@ package org.highwater.state.alert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,16 +19,38 @@ import org.highwater.state.message.AlertQueue;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.QueuedAlert;
+import org.highwater.state.message.SavedAlerts;
+import org.highwater.state.store.Store;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertQueuesTest {
+  private static final Comparator<QueuedAlert> BY_SEQUENCE =
+      Comparator.comparingLong(QueuedAlert::getSequence);
   private static final AlertRule BUSY = rule(1, "eve");
   private static final AlertRule OTHER = rule(2, "desk");
 
-  private final AlertQueues queues = new AlertQueues(List.of());
+  private Store store;
+  private AlertQueues queues;
+
+  /** False, as in an unfinished upgrade, to reach the last limit with few alerts. */
+  private boolean usesDisk;
+
+  @BeforeEach
+  void open(@TempDir Path directory) throws IOException {
+    store = new Store(directory.resolve("store"), new SimpleMeterRegistry());
+    queues = new AlertQueues(SavedAlerts.getDefaultInstance(), store);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    store.close();
+  }
 
   private static AlertRule rule(long number, String owner) {
     return AlertRule.newBuilder().setNumber(number).setOwner(owner).build();
@@ -49,7 +75,7 @@ class AlertQueuesTest {
   }
 
   private AlertQueues.Changes change() {
-    return queues.change(List.of(BUSY, OTHER));
+    return queues.change(List.of(BUSY, OTHER), usesDisk);
   }
 
   private List<QueuedAlert> unsent(AlertRule rule) {
@@ -68,12 +94,46 @@ class AlertQueuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-301: beyond 20,000 waiting events, whole alerts are folded into a count",
-      withExceptions = AssertionError.class)
   void everyAlertOfALongOutageIsKept() {
+    usesDisk = true;
     change().append(BUSY, floods(10_001, 10_001));
-    assertThat(queues.of(BUSY.getNumber()).getAlertsCount()).isEqualTo(20_002);
+    assertThat(drain()).hasSize(20_002).isSortedAccordingTo(BY_SEQUENCE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-301: beyond a million waiting events, whole alerts are folded into a count",
+      withExceptions = AssertionError.class)
+  void everyAlertIsKeptThoughTheRoomOnDiskIsUsedUp() {
+    useUpTheDiskBehindSomeFloods();
+    assertThat(AlertQueues.lengthOf(queues.of(1))).isEqualTo(60_000);
+  }
+
+  @Test
+  void whatFindsNoRoomOnDiskIsCountedAfterThePages() {
+    useUpTheDiskBehindSomeFloods();
+    List<QueuedAlert> heard = drain();
+    assertThat(heard).hasSize(30_001).isSortedAccordingTo(BY_SEQUENCE);
+    assertThat(heard.getLast().getTrack().getFolded()).isEqualTo(15_000);
+
+    change().append(BUSY, floods(15_000, 15_000));
+    assertThat(drain()).as("once the disk is free again").hasSize(30_000);
+  }
+
+  private void useUpTheDiskBehindSomeFloods() {
+    usesDisk = true;
+    change().append(BUSY, floods(15_000, 15_000));
+    SavedAlerts.Builder saved = SavedAlerts.newBuilder().addAllQueues(queues.all());
+    queues = new AlertQueues(saved.setLastPage(AlertQueues.MAX_PAGED_IN_ALL).build(), store);
+    change().append(BUSY, floods(15_000, 15_000));
+  }
+
+  private List<QueuedAlert> drain() {
+    Map<Long, QueuedAlert> heard = new LinkedHashMap<>();
+    while (queues.of(1).getAlertsCount() > 0) {
+      send(heard, true);
+    }
+    return List.copyOf(heard.values());
   }
 
   @Test
@@ -92,7 +152,7 @@ class AlertQueuesTest {
   @Test
   void manyOwnersShareOneLimitBeyondWhatEachMaySend() {
     List<AlertRule> rules = LongStream.range(0, 10).mapToObj(n -> rule(n, "owner " + n)).toList();
-    rules.forEach(rule -> queues.change(rules).append(rule, floods(10_000, 10_000)));
+    rules.forEach(rule -> queues.change(rules, usesDisk).append(rule, floods(10_000, 10_000)));
     assertThat(queues.all().stream().mapToInt(AlertQueue::getAlertsCount).sum())
         .isLessThanOrEqualTo(AlertQueues.MAX_IN_ALL + 5 * 1_001);
   }

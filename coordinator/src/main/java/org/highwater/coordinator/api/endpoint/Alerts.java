@@ -12,6 +12,7 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.core.query.QueryIds;
+import org.highwater.state.alert.AlertQueues;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AbsentSwitches;
 import org.highwater.state.message.AlertProgress;
@@ -180,7 +181,7 @@ final class Alerts {
             .put("hold_down_epochs", rule.getHoldDownEpochs())
             .put("next_epoch", progress.getNextEpoch())
             .put("firing", AlertState.firingIn(progress).size())
-            .put("queued", backend.state().alerts().queueOf(rule).getAlertsCount());
+            .put("queued", AlertQueues.lengthOf(backend.state().alerts().queueOf(rule)));
     json.put(
         "gets_early_notices",
         standing
