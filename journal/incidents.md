@@ -19,7 +19,7 @@ The price is that a small attack beside a large one is not seen at that length. 
 
 Five cases needed more. Each is in `IncidentTrackerTest`, and their constants were chosen by hand.
 
-- **The last, partial epoch.** The host is no longer listed, but its /16 is. So a key in its hold-down lends its upper bound.
+- **The last, partial epoch.** The host is no longer listed, but its /16 is. So a key that was lately listed lends its upper bound, [while the wider one has had no pause](bugs/C-4205-an-ended-flood-hides-a-carpet.md).
 - **A carpet whose /24s hover at their threshold.** Three of sixteen could "explain" the /20. So a part counts as a separate attack only if it stands out: three quarters of the prefix's traffic, or a third and four times its even part, or 64 times its even part.
   At first that was judged against the whole prefix. A trial's plot then began with 81 Gbps for a carpet of 19: beside a larger flood it did not stand out, and became its /16. Parts are now judged against what larger ones leave.
 - **A carpet with no rule at its length.** Four or more keys of one length in a /16 are joined, if each half of their cover has a quarter of them. Without that balance, one distant host would widen a /20 to a /16.
@@ -51,6 +51,23 @@ Reading found two more ways to the same view. An epoch was read at its deadline 
 A switch may count in one query and not in another, so that wait ends 10 s after the epoch's last news. Such an epoch can still give a second incident. After an outage, incidents wait for the slowest rule's query; alerts do not. `UnreadEpochsTest` has each case.
 
 Rules that are removed together end as their last answers come, in any order. So a removed rule's answers are no longer read at all. Removing only the narrow rule in mid-attack still opens an incident for the wider key.
+
+## An epoch has one reading
+
+A tester found seven wrong records ([C-4201](bugs/C-4201-a-new-leader-records-an-attack-twice.md) to C-4207). Two were figures with bounds that they did not have. The others had two causes.
+
+**Alerts' times stood in for answers.** An alert begins with the first epoch to be *published*, lasts for a hold-down that its owner chose, and was forgotten by the age of its epochs. None of that says when there was traffic. An alert now notes the earlier epochs that it stands for and ages from its publication, and a tail is judged by the answers before it.
+
+**Reading an epoch twice, or late, was not harmless.** The figures are maxima, but which incident an attack belongs to was decided by the incidents' *present* targets. I first fixed the tester's case, by giving an early epoch to the incident that was narrowed down from it, and all seven tests passed. Then I compared random floods in one prefix, with and without a fault (`RereadEpochsTest`):
+
+| | records that differ after failovers | after an outage, newest epoch first |
+| --- | ---: | ---: |
+| the tester's cases fixed | 23 of 200 | not run |
+| incidents record the targets that they had in each epoch | 0 of 400 | 28 of 150 |
+| epochs wait for earlier ones too | 0 of 200 | 0 of 200 |
+
+The differences were not small: a host's incident took another's start, or vanished into its prefix's. The wait ends after 30 s, since a long backlog must not keep follow-ups from an attack that goes on. Its epochs are then read out of order, with only the first fix.
+A saved cursor would avoid reading again after a failover, but not at each revision, so it was not built.
 
 ## Follow-ups
 

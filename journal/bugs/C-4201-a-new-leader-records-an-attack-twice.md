@@ -1,6 +1,6 @@
 # C-4201. A change of leader records one attack as two incidents
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -14,8 +14,12 @@ A new `UnreadEpochs` reads again from each known alert's start, which [the desig
 
 ## Fix
 
-None has been tried. The tester proposed that an attack inside an incident's span, all of whose alerts that incident holds, belongs to it.
+An incident records its *stages*: each target that its attack has had, with the first and last epoch. An epoch that is read again goes to the incident that took it before. The tester's proposal passed this case, but left 23 of 200 random attacks with another record after a failover: see [the design](../incidents.md#an-epoch-has-one-reading).
 
 ## Test
 
-`RecordedAttacksTest.anAttackThatNarrowedIsStillOneIncidentUnderANewLeader` is marked as expected to fail. The same case passes without its trigger.
+`RecordedAttacksTest.anAttackThatNarrowedIsStillOneIncidentUnderANewLeader`, and `RereadEpochsTest.aNewLeaderChangesNoIncident`, which compares random floods with and without failovers. The tester's script passes with the kill and with flow exports, and so do both controls.
+
+## Cost
+
+About 30 bytes for each stage, of which an incident keeps 24 at most.

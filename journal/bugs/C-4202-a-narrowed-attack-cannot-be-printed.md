@@ -1,6 +1,6 @@
 # C-4202. An attack that narrows has a report that cannot be printed
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ There were rules on bytes and on packets, for hosts and /24s. An attack on a /24
 
 ## Fix
 
-None has been tried. The tester proposed to scale by the largest value, and either keep the other measures' peaks or drop their earlier values.
+A move of the target no longer clears anything. The peaks and the series are the attack's, so a peak is always the largest of its series. The command scales its bars by the largest value, since saved incidents may have the contradiction.
 
 ## Test
 
-`RecordedAttacksTest.peaksBoundTheirSeriesAfterAnAttackNarrowsWithLargerPackets` is marked as expected to fail. The same case passes without its trigger. The command's crash has no test of its own.
+`RecordedAttacksTest.peaksBoundTheirSeriesAfterAnAttackNarrowsWithLargerPackets` and `IncidentListTest.aReportIsPrintedThoughItsSeriesExceedsItsPeak`. The tester's script and its control pass on real processes.
+
+## Cost
+
+A peak from before the narrowing includes the wider prefix's ordinary traffic.

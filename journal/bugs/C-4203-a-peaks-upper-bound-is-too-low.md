@@ -1,6 +1,6 @@
 # C-4203. An incident's peak has an upper bound far below the attack
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ Both showed in 2 runs of 2. One plain rule gave 60 and 50 Gbps, and both ports.
 
 ## Fix
 
-None has been tried. The tester proposed to mark such peaks as partial, and to follow up without a filter where the rules' filters differ.
+A window's mean, and the total of a query whose filter may leave some of the target's traffic out, are partial: they are shown as "at least". If another rule counts all of each epoch, its figure and upper bound are taken. Follow-ups keep a filter only if all of the incident's own rules share it.
 
 ## Test
 
-`RecordedAttacksTest.aPeakHoldsAShortFloodUnderARuleWithAWindow` and `RecordedAttacksTest.aPeakHoldsBothVectorsUnderARuleForEach` are marked as expected to fail. Both pass under one plain rule. The vector has no test.
+`RecordedAttacksTest.aPeakHoldsAShortFloodUnderARuleWithAWindow`, `aPeakHoldsBothVectorsUnderARuleForEach` and `followUpsLoseTheirRulesFilterOnceARuleWithAnotherFires`. The tester's script and its control pass on real processes.
+
+## Cost
+
+An incident whose rules all have filters or windows has no upper bound. Under a window alone it still lasts for as long as the answers list its key, since they do not show when the traffic ended.

@@ -1,6 +1,6 @@
 # C-4204. After an outage of two minutes, attacks that had ended are recorded again
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Two floods of 10 s had ended. About four minutes later the coordinator was kille
 
 ## Fix
 
-None has been tried. The tester proposed to load incidents from the epoch to which the reader looks back.
+Before it reads any epochs, the session takes up every saved incident that the oldest of them may continue. So there is no second look-back to agree with the first. Of two incidents with one target, an epoch before the newer goes to the older.
 
 ## Test
 
-`RecordedAttacksTest.anEndedAttackIsNotRecordedAgainAfterAnOutageOfTwoMinutes` is marked as expected to fail. The same case passes without its trigger.
+`RecordedAttacksTest.anEndedAttackIsNotRecordedAgainAfterAnOutageOfTwoMinutes`. The tester's script and its control pass on real processes.
+
+## Cost
+
+One pass over the archive's index in each step that reads an epoch. Only the incidents that match are parsed. It was not timed.

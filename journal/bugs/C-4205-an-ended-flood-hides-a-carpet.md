@@ -1,6 +1,6 @@
 # C-4205. A flood that has ended hides a later attack on its prefix from the incidents
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -12,8 +12,14 @@ Hosts and /24s had rules at 10 Gbps, and the hosts' had a hold-down of 15 minute
 
 ## Fix
 
-None has been tried. The tester proposed to allow that only in the epoch after the key was last listed, or for the wider query's window.
+The answers decide, and not the hold-down. An unlisted key explains a wider one only if that has been listed without a pause since the key last was, and for at most a minute beyond its window (`RecentListings`). One epoch alone, as proposed, would make a second incident of a tail that `IncidentTrackerTest` has.
+
+A carpet that follows a host's flood with no pause, and has under about two thresholds, gives the same answers as a tail. It gets its incident after that minute.
 
 ## Test
 
-`RecordedAttacksTest.aCarpetIsRecordedDuringAHostsHoldDown` is marked as expected to fail. The same case passes without its trigger.
+`RecordedAttacksTest.aCarpetIsRecordedDuringAHostsHoldDown` and `aCarpetIsRecordedThoughItsOwnAlertStillHoldsFromAHostsFlood`. `aFloodsTailIsNoSecondIncidentUnderANewLeader` is the healthy case. The tester's script and its control pass on real processes.
+
+## Cost
+
+The leader remembers the keys with alerts of 80 epochs. A new one reads earlier answers only to judge a tail.

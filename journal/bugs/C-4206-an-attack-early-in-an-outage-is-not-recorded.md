@@ -1,6 +1,6 @@
 # C-4206. An attack early in a long outage is in no incident and no scrape
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -14,8 +14,14 @@ Incidents learn of alerts only from a rule's progress, which forgets one 64 epoc
 
 ## Fix
 
-None has been tried. The tester proposed to keep an ended alert until the recorder has passed its epochs.
+An ended alert's age counts from when the answer that resolved it was published, so it outlasts the backlog. A new leader looks back to every epoch that was written in the last five minutes. A scrape reads all epochs that were published in its minute.
+
+A rule still remembers only 202 ended alerts. By reading, a backlog in which more end between two polls of the recorder can leave the oldest without incidents.
 
 ## Test
 
-`RecordedAttacksTest.anAttackEarlyInAnOutageOfEightMinutesIsRecorded` is marked as expected to fail. The same case passes without its trigger. It publishes the whole backlog between two polls of the recorder, and does not cover the scrape.
+`RecordedAttacksTest.anAttackEarlyInAnOutageOfEightMinutesIsRecorded`, `anAttackEarlyInABacklogIsRecordedByALeaderThatBeginsAfterIt` and `CurrentAnswersTest.aFloodAtTheStartOfALongBacklogIsInTheScrape`. The tester's script and its control pass on real processes.
+
+## Cost
+
+The first scrape after a backlog reads each of its answers once. That is less work than publishing them was, but it was not timed at full size.

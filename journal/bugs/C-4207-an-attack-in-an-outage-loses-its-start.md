@@ -1,6 +1,6 @@
 # C-4207. An attack that begins while the majority is away loses its start and its peak
 
-**Open.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
+**Fixed.** Found by a model that tested the clients and connectors and had not written them, on real processes at `eb42b7bc`.
 
 ## How it showed
 
@@ -12,8 +12,14 @@ The newest epoch is published first and fires the alert, whose start `AlertTrack
 
 ## Fix
 
-None has been tried. The tester proposed to let an incident take the run of listed epochs that leads up to its alert.
+A firing alert notes any earlier epoch that turns out to list its key, from a backlog or from a revision, and incidents go by that. The recorder also waits up to 30 s for the earlier epochs, so that it reads them in order: see [the design](../incidents.md#an-epoch-has-one-reading).
+
+The webhook's `since` stays that of the epoch which fired the alert, since its id is made of it and has been sent.
 
 ## Test
 
-`RecordedAttacksTest.anAttackThatBeginsInAnOutageKeepsItsStartAndPeakThoughTheNewestEpochComesFirst` is marked as expected to fail. The same case passes without its trigger.
+`RecordedAttacksTest.anAttackThatBeginsInAnOutageKeepsItsStartAndPeakThoughTheNewestEpochComesFirst` and `RereadEpochsTest.anOutageChangesNoIncident`. The tester's script and its control pass on real processes.
+
+## Cost
+
+After an outage an incident and its follow-ups can begin up to 30 s later. Alerts and routes do not wait.

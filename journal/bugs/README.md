@@ -28,7 +28,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-3202](Y-3202-edits-cost-a-step-its-keys.md). Edits, even renames, cost a step its keys and its promised accuracy
 - [L-3703](L-3703-a-bad-bit-stopped-every-series.md). One bad bit in the leader's store stopped every series
 
-## Incidents and windows by label, found at `eb42b7bc` and open
+## Incidents and windows by label, found at `eb42b7bc`
 
 - [C-4201](C-4201-a-new-leader-records-an-attack-twice.md). A change of leader records one attack as two incidents
 - [C-4202](C-4202-a-narrowed-attack-cannot-be-printed.md). An attack that narrows has a report that cannot be printed
@@ -38,7 +38,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [C-4206](C-4206-an-attack-early-in-an-outage-is-not-recorded.md). An attack early in a long outage is in no incident and no scrape
 - [C-4207](C-4207-an-attack-in-an-outage-loses-its-start.md). An attack that begins while the majority is away loses its start and its peak
 - [PF-4103](PF-4103-an-edit-restarts-another-window.md). An edit of one query restarts the window of another
-- [PF-4104](PF-4104-a-window-is-counted-at-a-former-limit.md). A window is admitted at the present limits, and counted at a former one
+- [PF-4104](PF-4104-a-window-is-counted-at-a-former-limit.md). A window is admitted at the present limits, and counted at a former one (partly open)
 - [PF-4105](PF-4105-a-grown-list-reserves-no-memory.md). After a list gains customers, a scan elsewhere empties the query by customer
 
 ## The log and its recovery
@@ -253,6 +253,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [C-3005](C-3005-long-ranges-were-stale.md). On long ranges, live figures were minutes old, and a mean was one sample
 - [C-3006](C-3006-a-live-panel-jumped-back.md). A live top panel jumped back in time
 - [C-3007](C-3007-a-lower-bound-shown-as-the-rate.md). Alerts showed an early notice's lower bound as the rate
+- [U-3011](U-3011-a-percentile-was-silent-about-customers.md). `percentile` was silent about customers that it lacks
 - [C-3009](C-3009-a-series-hid-its-edits.md). A series did not show that its filter was edited
 - [C-3010](C-3010-moments-under-one-total.md). A customer's report mixed moments under one total
 - [C-4209](C-4209-an-edit-dropped-labels-limits.md). `query edit --threshold` dropped every customer's limit, or `OF matched`
@@ -789,7 +790,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-4302](O-4302-backup-does-not-wait-for-a-damaged-step.md). After one bad bit, a backup lacked a step that other coordinators had
 - [O-4305](O-4305-bad-sector-keeps-a-coordinator-unready.md). One bad sector under `history/` kept a coordinator unready for good
 - [C-4210](C-4210-other-body-and-null-name.md). Another body with a used key got 201, and a null name erased `NAMED`
-- [C-4208](C-4208-a-destination-of-another-kind-loses-alerts.md). Setting a destination to another kind loses alerts (open)
+- [C-4208](C-4208-a-destination-of-another-kind-loses-alerts.md). Setting a destination to another kind loses alerts
 
 ## Backlogs, found at `eb42b7bc` and since
 

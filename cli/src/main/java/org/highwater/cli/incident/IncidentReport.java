@@ -128,7 +128,8 @@ record IncidentReport(JsonNode incident, Output output, boolean markdown) {
 
   /** A dot is a time in which no answer listed the target. */
   private static String plot(JsonNode series) {
-    double peak = series.at("/peak/value").asDouble();
+    double peak =
+        series.path("values").valueStream().mapToDouble(JsonNode::asDouble).max().orElse(0);
     StringBuilder bars = new StringBuilder();
     for (JsonNode value : series.path("values")) {
       bars.append(

@@ -3,6 +3,7 @@ package org.highwater.cli.incident;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -36,6 +37,19 @@ class IncidentListTest {
     assertThat(list(Output.Format.TABLE, 0)).contains("withdrawn");
     assertThat(list(Output.Format.CSV, 0).lines().findFirst())
         .hasValue("id,state,title,start,seconds,peak_value,vector,mitigated,peak_unit");
+  }
+
+  /** Earlier releases saved such incidents. */
+  @Test
+  void aReportIsPrintedThoughItsSeriesExceedsItsPeak() throws IOException {
+    String json =
+        """
+        {"series": [{"values": [4e7, null, 1e7], "peak": {"value": 1e7, "unit": "pps"}}]}""";
+    StringWriter printed = new StringWriter();
+    PrintWriter writer = new PrintWriter(printed);
+    Output output = new Output(Output.Format.TABLE, writer, writer);
+    new IncidentReport(new JsonMapper().readTree(json), output, false).print();
+    assertThat(printed.toString()).contains("█·▃");
   }
 
   private static String list(Output.Format format, int missingSwitches) throws IOException {

@@ -20,6 +20,8 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -72,6 +74,9 @@ final class AlertTracker {
   private long nextEpoch;
   private boolean finished;
 
+  /** In which the last final answer was published, if it was late; otherwise 0. */
+  private long latePublicationEpoch;
+
   AlertTracker(AlertRule rule, Query query, AlertProgress from, Evidence evidence) {
     this.evidence = evidence;
     this.rule = rule;
@@ -105,6 +110,7 @@ final class AlertTracker {
    */
   List<Alert> accept(Answer answer, DeviceSet lost) {
     List<Alert> news = new ArrayList<>();
+    latePublicationEpoch = answer.late() ? Epochs.at(answer.publishedAtMs()) : 0;
     giveRoomToLastingKeys(answer);
     Map<Condition, AlertTrack.Builder> holding = conditionsIn(answer);
     DeviceSet stillAway =
@@ -149,12 +155,19 @@ final class AlertTracker {
     return news;
   }
 
+  /**
+   * An alert's age counts from when its end was published. A backlog is read within seconds, and
+   * incidents must still learn of the alerts at its start.
+   */
   private void forgetOldestEnded() {
-    while (ended.size() > MAX_ENDED
-        || (!ended.isEmpty()
-            && ended.get(0).getResolvedEpoch() + RevisionFollower.REVISED_EPOCHS < nextEpoch)) {
-      ended.remove(0);
+    while (ended.size() > MAX_ENDED || (!ended.isEmpty() && isLongPast(ended.getFirst()))) {
+      ended.removeFirst();
     }
+  }
+
+  private boolean isLongPast(EndedIncident alert) {
+    long knownEpoch = Math.max(alert.getResolvedEpoch(), alert.getPublishedEpoch());
+    return knownEpoch + RevisionFollower.REVISED_EPOCHS < nextEpoch;
   }
 
   /** Fires the alert that the epoch's answer would, with the same id. */
@@ -266,7 +279,9 @@ final class AlertTracker {
         .forEach(
             (condition, seen) -> {
               AlertTrack before = tracks.get(condition);
-              if (isSurelyFiring(before)) {
+              if (before != null && isSurelyFiring(before)) {
+                tracks.put(
+                    condition, reachingBack(before.toBuilder(), before, answer.epoch()).build());
                 return;
               }
               long since = answer.epoch();
@@ -321,7 +336,8 @@ final class AlertTracker {
           if (before != null && before.getFiring()) {
             long absentEpochs =
                 Math.min(before.getAbsentEpochs(), nextEpoch - 1 - revision.epoch());
-            tracks.put(condition, before.toBuilder().setAbsentEpochs((int) absentEpochs).build());
+            AlertTrack.Builder held = before.toBuilder().setAbsentEpochs((int) absentEpochs);
+            tracks.put(condition, reachingBack(held, before, revision.epoch()).build());
             return;
           }
           long since = revision.epoch();
@@ -481,8 +497,9 @@ final class AlertTracker {
       ended.add(
           EndedIncident.newBuilder()
               .setKey(track.getKey())
-              .setSinceEpoch(track.getSinceEpoch())
+              .setSinceEpoch(AlertState.firstEpochOf(track))
               .setResolvedEpoch(epoch)
+              .setPublishedEpoch(latePublicationEpoch)
               .build());
     }
   }
@@ -501,12 +518,24 @@ final class AlertTracker {
     if (before != null && wasFiring && before.hasQueryName()) {
       seen.setQueryName(before.getQueryName());
     }
+    if (before != null && wasFiring) {
+      reachingBack(seen, before, epoch);
+    }
     AlertTrack track =
         seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || hasLasted(sinceEpoch, epoch)).build();
     tracks.put(condition, track);
     if (track.getFiring() && !wasFiring) {
       news.add(new Alert(rule, query, track, true, epoch));
     }
+  }
+
+  /**
+   * Epochs are not published in order, so a firing alert may turn out to stand for earlier ones.
+   */
+  private static AlertTrack.Builder reachingBack(
+      AlertTrack.Builder track, AlertTrack before, long listedEpoch) {
+    long first = Math.min(AlertState.firstEpochOf(before), listedEpoch);
+    return track.setEarlierEpoch(first < before.getSinceEpoch() ? first : 0);
   }
 
   private static boolean isSurelyFiring(@Nullable AlertTrack track) {

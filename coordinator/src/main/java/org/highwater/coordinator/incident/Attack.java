@@ -49,11 +49,12 @@ record Attack(Target target, List<Sighting> direct, List<Sighting> indirect) {
         .values();
   }
 
-  /** Whether the query's total is that of the target, and not just of the keys listed inside it. */
+  /** Whether the query's total is that of the target, and not of some keys or traffic inside it. */
   boolean isMeasuredWholeBy(long query) {
     return direct.stream()
             .filter(one -> one.queryNumber() == query)
             .filter(one -> one.query().key().size() == target.fields().size())
+            .filter(one -> one.target().passesWhole(one.query().filter()))
             .mapToDouble(one -> partOfTarget(one.target()))
             .sum()
         >= 1;

@@ -41,13 +41,19 @@ final class AttackGrouping {
     boolean overlap(String list, String label, Prefix prefix);
   }
 
+  /** Tells what the epochs before show. */
+  interface Tails {
+    /** Whether the wider key has been listed without a pause since the other one lately was. */
+    boolean isTailOf(Sighting wide, Sighting unlisted);
+  }
+
   /** The attacks under a prefix, and the unlisted keys there that are part of none. */
   private record Found(List<Attack> attacks, List<Sighting> unlisted) {}
 
   private AttackGrouping() {}
 
   /** Returns the attacks that have raised an alert. */
-  static List<Attack> of(List<Sighting> sightings, Labels labels) {
+  static List<Attack> of(List<Sighting> sightings, Labels labels, Tails tails) {
     Map<Target, List<Sighting>> byTarget =
         sightings.stream()
             .collect(
@@ -61,7 +67,7 @@ final class AttackGrouping {
               rest.put(target.prefix(), own);
             }
           });
-      Found found = takeUnder(prefix -> true, rest);
+      Found found = takeUnder(prefix -> true, rest, tails);
       all.attacks.addAll(found.attacks);
       all.unlisted.addAll(found.unlisted);
     }
@@ -71,7 +77,7 @@ final class AttackGrouping {
           List<Sighting> listed = own.stream().filter(Sighting::isListed).toList();
           if (target.prefix() == null
               && !listed.isEmpty()
-              && !attachIfExplained(listed, withLabel(target, all, labels))) {
+              && !attachIfExplained(listed, withLabel(listed.getFirst(), all, labels, tails))) {
             attacks.add(Attack.on(target, listed, List.of()));
           }
         });
@@ -86,19 +92,19 @@ final class AttackGrouping {
 
   /** Takes the first prefixes off the map, for as long as they are inside. */
   private static Found takeUnder(
-      Predicate<Prefix> isInside, NavigableMap<Prefix, List<Sighting>> rest) {
+      Predicate<Prefix> isInside, NavigableMap<Prefix, List<Sighting>> rest, Tails tails) {
     List<Attack> attacks = new ArrayList<>();
     List<Sighting> unlisted = new ArrayList<>();
     while (!rest.isEmpty() && isInside.test(rest.firstKey())) {
       Map.Entry<Prefix, List<Sighting>> node = rest.pollFirstEntry();
-      Found found = resolve(node.getValue(), takeUnder(node.getKey()::covers, rest));
+      Found found = resolve(node.getValue(), takeUnder(node.getKey()::covers, rest, tails), tails);
       attacks.addAll(found.attacks);
       unlisted.addAll(found.unlisted);
     }
     return new Found(joinNeighbours(joinCarpets(attacks)), unlisted);
   }
 
-  private static Found resolve(List<Sighting> own, Found inner) {
+  private static Found resolve(List<Sighting> own, Found inner, Tails tails) {
     List<Sighting> listed = own.stream().filter(Sighting::isListed).toList();
     if (listed.isEmpty()) {
       return new Found(
@@ -125,7 +131,8 @@ final class AttackGrouping {
             .filter(
                 one ->
                     one.isComparableTo(wide)
-                        && standsOut(one.target(), one.upper(), wide.target(), left))
+                        && standsOut(one.target(), one.upper(), wide.target(), left)
+                        && tails.isTailOf(wide, one))
             .toList();
     if (attachIfExplained(listed, new Found(apart, fading))) {
       return inner;
@@ -253,7 +260,8 @@ final class AttackGrouping {
   }
 
   /** Nothing, unless the target is a label. */
-  private static Found withLabel(Target label, Found all, Labels labels) {
+  private static Found withLabel(Sighting wide, Found all, Labels labels, Tails tails) {
+    Target label = wide.target();
     String list = label.list().orElse(null);
     Predicate<Target> hasIt =
         target ->
@@ -262,7 +270,9 @@ final class AttackGrouping {
                 && labels.overlap(list, label.values().getFirst(), requireNonNull(target.prefix()));
     return new Found(
         all.attacks.stream().filter(attack -> hasIt.test(attack.target())).toList(),
-        all.unlisted.stream().filter(sighting -> hasIt.test(sighting.target())).toList());
+        all.unlisted.stream()
+            .filter(sighting -> hasIt.test(sighting.target()) && tails.isTailOf(wide, sighting))
+            .toList());
   }
 
   /**

@@ -20,6 +20,7 @@ import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.InvalidQueryException;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
@@ -27,6 +28,8 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Breakdown;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.EndFollowUps;
+import org.highwater.state.message.IncidentAlert;
+import org.highwater.state.message.IncidentRule;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.IncidentArchive;
@@ -57,19 +60,32 @@ final class FollowUpQueries {
     this.log = log;
   }
 
-  /** So that an edit of the lead query's filter starts another round. */
+  /** So that an edit of a filter, or an alert with another, starts another round. */
   void noteFilters(Collection<LiveIncident> incidents) {
     incidents.stream()
         .filter(LiveIncident::isOpen)
-        .collect(Collectors.groupingBy(incident -> incident.record.getLeadQuery()))
-        .forEach(
-            (lead, led) ->
-                state
-                    .queries()
-                    .find(lead)
-                    .ifPresent(
-                        query ->
-                            FollowUpSchedule.noteFilter(led, query.newest().query().filter())));
+        .collect(Collectors.groupingBy(this::filterOf))
+        .forEach((filter, alike) -> FollowUpSchedule.noteFilter(alike, filter));
+  }
+
+  /** The one that its rules share. If those differ, none of them has all of the attack. */
+  private Filter filterOf(LiveIncident incident) {
+    Set<Long> rules =
+        incident.record.getAlertsList().stream()
+            .filter(alert -> !alert.getIndirect())
+            .map(IncidentAlert::getRule)
+            .collect(Collectors.toSet());
+    List<Filter> filters =
+        Stream.concat(
+                Stream.of(incident.record.getLeadQuery()),
+                incident.record.getRulesList().stream()
+                    .filter(rule -> rules.contains(rule.getNumber()))
+                    .map(IncidentRule::getQuery))
+            .flatMap(number -> state.queries().find(number).stream())
+            .map(query -> query.newest().query().filter())
+            .distinct()
+            .toList();
+    return filters.size() == 1 ? filters.getFirst() : Filter.ALL;
   }
 
   /** Call it only with rounds that are saved. */
@@ -115,7 +131,8 @@ final class FollowUpQueries {
       if (lead.isPresent()
           && !refused.contains(key)
           && state.queries().submittedWith(OWNER, key).isEmpty()) {
-        String trouble = trySubmit(followUp, lead.get().newest().query(), incident, key);
+        Query asked = lead.get().newest().query().withFilter(filterOf(incident));
+        String trouble = trySubmit(followUp, asked, incident, key);
         if (!trouble.isEmpty()) {
           refused.add(key);
           incident.record.setRound(incident.record.getRound().toBuilder().setTrouble(trouble));

@@ -105,7 +105,7 @@ final class FollowUpSchedule {
         + incident.record.getLeadFilterDigest();
   }
 
-  /** Tells the incidents their lead query's filter, by a digest that every coordinator shares. */
+  /** Tells the incidents their follow-ups' filter, by a digest that every coordinator shares. */
   static void noteFilter(Collection<LiveIncident> incidents, Filter filter) {
     int digest = filter.equals(Filter.ALL) ? 0 : FilterJson.write(filter).toString().hashCode();
     incidents.forEach(incident -> incident.record.setLeadFilterDigest(digest));

@@ -36,6 +36,7 @@ final class IncidentSession {
   private final IncidentTracker tracker;
   private final UnreadEpochs unread;
   private final FollowUpQueries followUps;
+  private final RecentListings listings = new RecentListings();
 
   /** The one that was saved longest ago is first. */
   private final LinkedHashMap<Long, Incident> saved = new LinkedHashMap<>();
@@ -54,28 +55,37 @@ final class IncidentSession {
     this.log = log;
     IncidentArchive archive = state.incidents();
     version = archive.version();
-    List<Incident> recent =
-        archive
-            .newestFirst()
-            .filter(
-                entry ->
-                    entry.isOpen()
-                        || entry.hasRoutes()
-                        || entry.closedEpoch() + IncidentTracker.REOPEN_EPOCHS >= Epochs.at(nowMs))
-            .map(IncidentArchive.Entry::incident)
-            .toList();
-    recent.forEach(incident -> saved.put(incident.getNumber(), incident));
-    tracker = new IncidentTracker(recent, archive.lastNumber());
+    tracker = new IncidentTracker(List.of(), archive.lastNumber());
+    recall(Epochs.at(nowMs));
     unread =
         new UnreadEpochs(
             state,
-            recent.stream()
+            saved.values().stream()
                 .filter(incident -> incident.getClosedEpoch() == 0)
                 .mapToLong(Incident::getLastEpoch)
                 .min()
                 .orElse(Long.MAX_VALUE),
             nowMs);
     followUps = new FollowUpQueries(state, admission, log);
+  }
+
+  /** Takes up every saved incident that this epoch or a later one may continue. */
+  private void recall(long epoch) {
+    state
+        .incidents()
+        .newestFirst()
+        .filter(
+            entry ->
+                entry.isOpen()
+                    || entry.hasRoutes()
+                    || entry.closedEpoch() + IncidentTracker.REOPEN_EPOCHS >= epoch)
+        .filter(entry -> !saved.containsKey(entry.number()))
+        .map(IncidentArchive.Entry::incident)
+        .forEach(
+            incident -> {
+              saved.put(incident.getNumber(), incident);
+              tracker.add(incident);
+            });
   }
 
   /** False once somebody else has changed the incidents, as a restore does. */
@@ -92,10 +102,21 @@ final class IncidentSession {
         query ->
             known.queries().contains(query)
                 || state.queries().find(query).filter(StoredQuery::isFollowUp).isPresent();
-    for (UnreadEpochs.Whole whole : unread.take(known, matters, nowMs)) {
+    List<UnreadEpochs.Whole> ready = unread.take(known, matters, nowMs);
+    if (!ready.isEmpty()) {
+      recall(ready.getFirst().epoch());
+    }
+    for (UnreadEpochs.Whole whole : ready) {
       labels = labels.in(state.catalog().plan());
       Map<Long, Answer> answers = answersIn(whole, known);
-      List<Attack> attacks = AttackGrouping.of(sightingsIn(answers, known), labels);
+      List<Sighting> sightings = sightingsIn(answers, known);
+      AttackGrouping.Tails tails =
+          listings.tailsIn(
+              whole.epoch(),
+              sightings,
+              earlier ->
+                  sightingsIn(answersIn(new UnreadEpochs.Whole(earlier, Map.of()), known), known));
+      List<Attack> attacks = AttackGrouping.of(sightings, labels, tails);
       for (LiveIncident seen : tracker.accept(whole.epoch(), attacks, known)) {
         followUps.read(seen, whole.epoch());
       }

@@ -27,8 +27,12 @@ final class IncidentTracker {
   private long lastNumber;
 
   IncidentTracker(List<Incident> recent, long lastNumber) {
-    recent.forEach(incident -> live.put(incident.getNumber(), new LiveIncident(incident)));
+    recent.forEach(this::add);
     this.lastNumber = lastNumber;
+  }
+
+  void add(Incident saved) {
+    live.put(saved.getNumber(), new LiveIncident(saved));
   }
 
   /** By rising number. */
@@ -42,7 +46,9 @@ final class IncidentTracker {
     Candidates candidates = new Candidates(epoch);
     List<Attack> moved = new ArrayList<>();
     for (Attack attack : attacks) {
-      LiveIncident same = candidates.byTarget.get(attack.target());
+      LiveIncident same =
+          candidates.byTargetThen.getOrDefault(
+              attack.target(), candidates.byTarget.get(attack.target()));
       if (same == null) {
         moved.add(attack);
       } else {
@@ -56,6 +62,7 @@ final class IncidentTracker {
         LiveIncident incident =
             candidates
                 .continuedBy(attack, known)
+                .or(() -> candidates.ledUpToBy(attack).filter(later -> !seen.contains(later)))
                 .orElseGet(() -> open(attack, candidates.startOf(attack)));
         candidates.unclaimed.remove(incident);
         Target before = incident.target();
@@ -86,6 +93,9 @@ final class IncidentTracker {
   private final class Candidates {
     final Map<Target, LiveIncident> byTarget = new HashMap<>();
 
+    /** What an earlier reading of this epoch decided. */
+    final Map<Target, LiveIncident> byTargetThen = new HashMap<>();
+
     /** Those that were seen in this epoch or next to it, and that no attack has continued yet. */
     final Set<LiveIncident> unclaimed = new LinkedHashSet<>();
 
@@ -101,7 +111,11 @@ final class IncidentTracker {
             || (!incident.isOpen() && epoch > record.getClosedEpoch() + REOPEN_EPOCHS)) {
           continue;
         }
-        byTarget.put(incident.target(), incident);
+        incident.targetsIn(epoch).forEach(target -> byTargetThen.put(target, incident));
+        byTarget.merge(
+            incident.target(),
+            incident,
+            (older, newer) -> epoch < newer.record.getFirstEpoch() ? older : newer);
         if (epoch >= record.getFirstEpoch() - 1 && epoch <= record.getLastEpoch() + 1) {
           unclaimed.add(incident);
         }
@@ -180,6 +194,22 @@ final class IncidentTracker {
       return sharing.stream()
           .findFirst()
           .or(() -> unclaimed.stream().filter(wider -> narrows(attack, wider)).findFirst());
+    }
+
+    /**
+     * For an epoch that comes after later ones: the incident that would have been narrowed down
+     * from this attack.
+     */
+    Optional<LiveIncident> ledUpToBy(Attack attack) {
+      return Stream.concat(
+              attack
+                  .directAlerts()
+                  .map(KnownAlerts.Name::of)
+                  .flatMap(name -> Stream.ofNullable(byIndirectAlert.get(name))),
+              unclaimed.stream().filter(part -> attack.target().covers(part.target())))
+          .filter(incident -> incident.record.getMergedInto() == 0)
+          .filter(incident -> incident.laterAccountsFor(attack, epoch))
+          .findFirst();
     }
 
     /** A source or a port may only coincide with a flood, which must then account for its peak. */

@@ -23,6 +23,7 @@ import org.highwater.state.message.EndedIncident;
 import org.highwater.state.message.IncidentAlert;
 import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.IncidentRule;
+import org.highwater.state.message.OpenEpoch;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.RouteReport;
 
@@ -40,6 +41,7 @@ final class KnownAlerts {
   private final Map<Long, IncidentRule> rules = new HashMap<>();
   private final Map<Long, Set<IncidentAlert>> byQuery = new TreeMap<>();
   private final Set<Long> watched = new TreeSet<>();
+  private final Map<Long, Long> awaitedEpochs = new HashMap<>();
   private final Set<Long> rulesWithRoutes = new TreeSet<>();
   private final Map<Name, Long> resolvedEpochs = new HashMap<>();
   private final Map<Name, List<IncidentRoute>> routes = new HashMap<>();
@@ -81,6 +83,10 @@ final class KnownAlerts {
     byQuery.computeIfAbsent(rule.getQuery(), query -> new LinkedHashSet<>());
     if (AlertState.isStanding(rule)) {
       watched.add(rule.getQuery());
+      // A rule whose leases are stuck reads on elsewhere, and shows only what is firing.
+      if (!progress.hasPresent()) {
+        awaitedEpochs.merge(rule.getQuery(), firstUnreadIn(progress), Math::min);
+      }
     }
     if (progress.getRoutesCount() > 0) {
       rulesWithRoutes.add(rule.getNumber());
@@ -93,7 +99,7 @@ final class KnownAlerts {
       addAlert(rule, ended.getKey(), ended.getSinceEpoch(), ended.getResolvedEpoch());
     }
     for (AlertTrack track : AlertState.firingIn(progress)) {
-      addAlert(rule, track.getKey(), track.getSinceEpoch(), 0);
+      addAlert(rule, track.getKey(), AlertState.firstEpochOf(track), 0);
     }
     progress
         .getRoutesMap()
@@ -118,6 +124,19 @@ final class KnownAlerts {
                       .map(text -> route.setRoute(text).build())
                       .toList());
             });
+  }
+
+  private static long firstUnreadIn(AlertProgress progress) {
+    long epoch = progress.getNextEpoch();
+    for (OpenEpoch open : progress.getOpenEpochsList()) {
+      epoch += open.getEpoch() == epoch ? 1 : 0;
+    }
+    return epoch;
+  }
+
+  /** By query, the first epoch of which one of its rules has read no answer. */
+  Map<Long, Long> awaitedEpochs() {
+    return awaitedEpochs;
   }
 
   private void addAlert(AlertRule rule, String key, long sinceEpoch, long resolvedEpoch) {

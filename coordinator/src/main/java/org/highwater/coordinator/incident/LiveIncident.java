@@ -3,7 +3,6 @@ package org.highwater.coordinator.incident;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
@@ -17,6 +16,7 @@ import org.highwater.state.message.IncidentAlert;
 import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.IncidentRule;
 import org.highwater.state.message.IncidentSeries;
+import org.highwater.state.message.IncidentStage;
 
 /** An incident that may still change. Nothing is counted, so any step may be repeated. */
 final class LiveIncident {
@@ -28,6 +28,9 @@ final class LiveIncident {
 
   /** Three states for each route that {@code mitigate} announces by default. */
   private static final int MAX_ROUTES = 60;
+
+  /** The newest are kept. A range's keys may change in every epoch that can still be revised. */
+  private static final int MAX_STAGES = 24;
 
   final Incident.Builder record;
   private Target target;
@@ -76,6 +79,13 @@ final class LiveIncident {
     if (epoch >= record.getLastEpoch() && record.getSeriesCount() > 0) {
       followTarget(attack.target(), amounts);
     }
+    addStage(
+        IncidentStage.newBuilder()
+            .addAllTargetFields(attack.target().fields())
+            .addAllTargetValues(attack.target().values())
+            .setFirstEpoch(epoch)
+            .setLastEpoch(epoch)
+            .build());
     boolean isPart = !attack.target().equals(target);
     amounts.forEach(
         (measure, amount) ->
@@ -97,9 +107,49 @@ final class LiveIncident {
     attack.alerts().forEach(alert -> addAlert(alert, known.rule(alert.getRule()), isNewest, known));
   }
 
+  private void addStage(IncidentStage stage) {
+    for (int i = 0; i < record.getStagesCount(); i++) {
+      IncidentStage held = record.getStages(i);
+      if (held.getTargetValuesList().equals(stage.getTargetValuesList())
+          && held.getTargetFieldsList().equals(stage.getTargetFieldsList())) {
+        record.setStages(
+            i,
+            held.toBuilder()
+                .setFirstEpoch(Math.min(held.getFirstEpoch(), stage.getFirstEpoch()))
+                .setLastEpoch(Math.max(held.getLastEpoch(), stage.getLastEpoch())));
+        return;
+      }
+    }
+    record.addStages(stage);
+    if (record.getStagesCount() > MAX_STAGES) {
+      record.removeStages(
+          IntStream.range(0, record.getStagesCount())
+              .boxed()
+              .min(Comparator.comparingLong(i -> record.getStages(i).getLastEpoch()))
+              .orElseThrow());
+    }
+  }
+
+  /** The targets that its attack had in this epoch, or both before and after it. */
+  Stream<Target> targetsIn(long epoch) {
+    return record.getStagesList().stream()
+        .filter(stage -> stage.getFirstEpoch() <= epoch && epoch <= stage.getLastEpoch())
+        .map(stage -> Target.of(stage.getTargetFieldsList(), stage.getTargetValuesList()));
+  }
+
   /** Whether the attack is large enough to account for the whole peak. */
   boolean mayBeDueTo(Attack attack, long epoch) {
     return record.getSeriesCount() == 0 || reachThePeak(amountsOf(attack, epoch));
+  }
+
+  /** Whether it went on after this epoch, and has a peak that may account for all of the attack. */
+  boolean laterAccountsFor(Attack attack, long epoch) {
+    if (epoch >= record.getLastEpoch()) {
+      return false;
+    }
+    IncidentSeries lead = record.getSeries(0);
+    Amount then = amountsOf(attack, epoch).get(lead.getMeasure());
+    return then != null && then.getLower() <= lead.getPeak().getUpper();
   }
 
   private boolean reachThePeak(Map<String, Amount> amounts) {
@@ -117,27 +167,31 @@ final class LiveIncident {
                 one -> one.query().measure().kind().name(),
                 one ->
                     one.amountIn(epoch).toBuilder()
-                        .setPartial(!attack.isMeasuredWholeBy(one.queryNumber()))
+                        .setPartial(one.isMean() || !attack.isMeasuredWholeBy(one.queryNumber()))
                         .build(),
-                // The highest estimate would be that of the least accurate query.
-                BinaryOperator.maxBy(Comparator.comparingDouble(Amount::getLower)),
+                LiveIncident::better,
                 LinkedHashMap::new));
   }
 
   /**
+   * One with an upper bound, unless the other contradicts that. Among the rest, the highest
+   * estimate would be that of the least accurate query.
+   */
+  private static Amount better(Amount one, Amount other) {
+    Amount higher = one.getLower() >= other.getLower() ? one : other;
+    Amount lower = higher.equals(one) ? other : one;
+    return higher.getPartial() && !lower.getPartial() && lower.getUpper() >= higher.getLower()
+        ? lower
+        : higher;
+  }
+
+  /**
    * The target widens with the attack. Otherwise it moves only to what may account for the whole
-   * peak, and the peaks are then measured anew, since they were not the new target's.
+   * leading peak. The peaks stay, since they and the series are the attack's.
    */
   private void followTarget(Target other, Map<String, Amount> amounts) {
-    if (other.covers(target)) {
+    if (other.covers(target) || reachThePeak(amounts)) {
       aimAt(other);
-    } else if (!other.equals(target) && reachThePeak(amounts)) {
-      aimAt(other);
-      List<IncidentSeries> before = List.copyOf(record.getSeriesList());
-      record.clearSeries();
-      before.stream()
-          .filter(series -> amounts.containsKey(series.getMeasure()))
-          .forEach(series -> record.addSeries(series.toBuilder().clearPeak()));
     }
   }
 
@@ -209,6 +263,7 @@ final class LiveIncident {
           .forEach(alert -> addAlert(alert, rule, false, known));
     }
     other.getRoutesList().forEach(this::addRoute);
+    other.getStagesList().forEach(this::addStage);
     record.putAllMissingSwitches(other.getMissingSwitchesMap());
     part.record
         .setMergedInto(number())
@@ -218,6 +273,7 @@ final class LiveIncident {
         .clearAlerts()
         .clearRoutes()
         .clearMissingSwitches()
+        .clearStages()
         .clearRound()
         .clearBreakdowns();
   }

@@ -141,9 +141,13 @@ record Sighting(
             : Stream.concat(alerts.stream(), other.alerts.stream()).toList());
   }
 
-  /** A sum is averaged over the window. */
+  /** Whether {@link #amountIn} is a sum's mean over a window, which one epoch may far exceed. */
+  boolean isMean() {
+    return !query.measure().isDistinct() && query.windowEpochs() > 1;
+  }
+
   Amount amountIn(long epoch) {
-    int epochs = query.measure().isDistinct() ? 1 : query.windowEpochs();
+    int epochs = isMean() ? query.windowEpochs() : 1;
     return Amount.newBuilder()
         .setEpoch(epoch)
         .setEstimate(estimate / epochs)

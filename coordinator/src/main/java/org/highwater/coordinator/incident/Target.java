@@ -79,6 +79,24 @@ record Target(List<String> fields, List<String> values, @Nullable Prefix prefix)
         && fields.equals(other.fields);
   }
 
+  /** Whether a filter that lets some of this target's traffic through surely lets all of it. */
+  boolean passesWhole(Filter filter) {
+    if (prefix == null || filter.equals(Filter.ALL)) {
+      return filter.equals(Filter.ALL);
+    }
+    ObjectNode rest = FilterJson.write(filter);
+    if (isHost(prefix)) {
+      rest.remove(field());
+      if (rest.get("not") instanceof ObjectNode not && not.without(field()).isEmpty()) {
+        rest.remove("not");
+      }
+    } else if ((isDestination() ? filter.dstIp() : filter.srcIp())
+        .stream().anyMatch(allowed -> allowed.covers(prefix))) {
+      rest.remove(field());
+    }
+    return rest.isEmpty();
+  }
+
   /** The part of the filter's traffic that is this target's. */
   Filter narrow(Filter filter) {
     ObjectNode json = FilterJson.write(filter);

@@ -25,6 +25,12 @@ final class UnreadEpochs {
   /** An hour, which is how long answers are kept by default. */
   private static final int MAX_EPOCHS = 720;
 
+  /**
+   * A short outage's backlog is published within seconds. After this long, an attack that goes on
+   * needs its follow-ups more than the order of its epochs. Chosen by hand.
+   */
+  static final long ORDER_MS = 30_000;
+
   /** An epoch with the revisions of its answers that belong together, by query. */
   record Whole(long epoch, Map<Long, Published> revisions) {
     /** Null if the query has no answer. */
@@ -51,9 +57,13 @@ final class UnreadEpochs {
   UnreadEpochs(ClusterState state, long fromEpoch, long nowMs) {
     this.state = state;
     position = state.answers().lastPosition();
-    lookBackEpoch =
+    long recentEpoch =
         Math.min(state.firstUnpublishedEpoch(), state.answers().highestEpoch())
             - IncidentTracker.REOPEN_EPOCHS;
+    // A backlog may have been published just before this leader began to record.
+    long recentMs = nowMs - (long) IncidentTracker.REOPEN_EPOCHS * Epochs.LENGTH_MS;
+    lookBackEpoch =
+        state.answers().epochsWrittenSince(recentMs).stream().reduce(recentEpoch, Math::min);
     addAll(
         Math.max(fromEpoch, state.answers().oldestEpoch()), state.answers().highestEpoch(), nowMs);
   }
@@ -68,6 +78,9 @@ final class UnreadEpochs {
    * revisions. Read in between, a flood's /24 would lack the host that explains it, and be a second
    * attack. So an epoch is held back while an answer is due, and while its answers have different
    * switches and a revision may still be on its way.
+   *
+   * <p>After an outage the newest epoch is published first. Which incident an attack continues
+   * depends on what came before, so an epoch also waits until the rules have read the earlier ones.
    *
    * @param matters whether a query's new answers can change an incident
    */
@@ -96,15 +109,31 @@ final class UnreadEpochs {
           .forEach(entry -> newsAtMs.put(entry.epoch(), nowMs));
       position = page.getLast().position();
     }
+    long awaitedEpoch = firstAwaitedBy(known);
     List<Whole> ready = new ArrayList<>();
     newsAtMs.forEach(
         (epoch, atMs) ->
             state
                 .latestOfAll(known.queries(), epoch)
                 .filter(all -> haveSameSwitches(all) || nowMs - atMs >= Epochs.REVISION_MS)
+                .filter(all -> epoch <= awaitedEpoch || nowMs - atMs >= ORDER_MS)
                 .ifPresent(all -> ready.add(new Whole(epoch, all))));
     ready.forEach(whole -> newsAtMs.remove(whole.epoch()));
     return ready;
+  }
+
+  private long firstAwaitedBy(KnownAlerts known) {
+    return known.awaitedEpochs().entrySet().stream()
+        .filter(
+            awaited ->
+                state
+                    .queries()
+                    .find(awaited.getKey())
+                    .filter(query -> query.planned().isActiveIn(awaited.getValue()))
+                    .isPresent())
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static boolean haveSameSwitches(Map<Long, Published> answers) {

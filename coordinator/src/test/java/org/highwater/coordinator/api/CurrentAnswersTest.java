@@ -268,6 +268,15 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   @Test
+  void aFloodAtTheStartOfALongBacklogIsInTheScrape() throws IOException {
+    for (int epoch = 0; epoch < 96; epoch++) {
+      ObjectNode answer = answer(epoch, 0, "0-15");
+      publish(epoch == 0 ? withFlood(answer) : answer, (96 - epoch) * Epochs.LENGTH_MS);
+    }
+    assertThat(a.get("/v1/answers/metrics").raw().body()).contains("203.0.113.0/24");
+  }
+
+  @Test
   void aDistinctCountsPeakIsItsHighestCountWhileItsWindowFills() throws IOException {
     String text = "SELECT dst_ip/24 HAVING COUNT(DISTINCT src_ip) > 1M OVER 5m WITHIN 25%";
     a.send(Node.ADMIN, "POST", "/v1/queries", "{\"text\": \"" + text + "\"}");

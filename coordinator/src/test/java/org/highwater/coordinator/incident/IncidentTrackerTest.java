@@ -46,6 +46,7 @@ class IncidentTrackerTest {
   private List<String> keys =
       List.of("dst_ip", "dst_ip/24", "dst_ip/20", "dst_ip/16", "dst_ip@customers", "src_port");
   private IncidentTracker tracker = new IncidentTracker(List.of(), 0);
+  private final Map<Long, List<Sighting>> past = new HashMap<>();
   private long epoch = 1_000;
   private final Random random = new Random(1);
   private Map<String, RouteReport> routes = Map.of();
@@ -362,13 +363,19 @@ class IncidentTrackerTest {
             List.of());
         sightings.addAll(Sighting.allIn(answer, query, known.of(number, epoch)));
       }
+      past.put(epoch, sightings);
       for (int leader = 0; leader < 2; leader++) {
         List<Incident> saved = tracker.incidents().stream().map(one -> one.record.build()).toList();
         tracker = new IncidentTracker(saved, saved.size());
         for (LiveIncident seen :
             tracker.accept(
                 epoch,
-                AttackGrouping.of(sightings, (list, label, prefix) -> CUSTOMER.covers(prefix)),
+                AttackGrouping.of(
+                    sightings,
+                    (list, label, prefix) -> CUSTOMER.covers(prefix),
+                    new RecentListings()
+                        .tailsIn(
+                            epoch, sightings, earlier -> past.getOrDefault(earlier, List.of()))),
                 known)) {
           if (seen.record.getRound().getRunning()) {
             Breakdowns.add(seen.record, Breakdown.getDefaultInstance());

@@ -99,9 +99,13 @@ final class ModelRecorder implements AutoCloseable {
 
   /** All of it is published, oldest first, between two of the recorder's polls. */
   void publishBacklog() {
+    publishBacklogUnrecorded();
+    record();
+  }
+
+  void publishBacklogUnrecorded() {
     unpublished.forEach(this::publish);
     unpublished.clear();
-    record();
   }
 
   /** One poll of the recorder. */
@@ -109,6 +113,11 @@ final class ModelRecorder implements AutoCloseable {
     KnownAlerts known = new KnownAlerts();
     rules.forEach(rule -> known.add(rule.saved(), "", rule.alerts().progress(), List.of()));
     session.step(known, replica.nowMs, false);
+  }
+
+  void recordAfter(long delayMs) {
+    replica.nowMs += delayMs;
+    record();
   }
 
   /** As they are saved, oldest first. */

@@ -41,7 +41,8 @@ class OtherUnitsTest {
         List.of(
             sighting(1, "dst_ip HAVING " + hostsRule, HOST + "/32", amount, hostSince),
             sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps", PREFIX, prefixGbps * GBPS, 100));
-    assertThat(AttackGrouping.of(both, (list, label, prefix) -> false)).hasSize(attacks);
+    assertThat(AttackGrouping.of(both, (list, label, prefix) -> false, (wide, unlisted) -> false))
+        .hasSize(attacks);
   }
 
   /** The answers are those of a scan on the host that begins together with a carpet. */
@@ -54,7 +55,8 @@ class OtherUnitsTest {
         List.of(
             sighting(1, "dst_ip HAVING COUNT(DISTINCT src_ip) > 1000", HOST + "/32", 5000, 100),
             sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps", PREFIX, 50 * GBPS, 100));
-    assertThat(AttackGrouping.of(both, (list, label, prefix) -> false)).hasSize(1);
+    assertThat(AttackGrouping.of(both, (list, label, prefix) -> false, (wide, unlisted) -> false))
+        .hasSize(1);
   }
 
   @Test
@@ -67,7 +69,8 @@ class OtherUnitsTest {
             .map(n -> "32.1." + n + ".0/24")
             .map(block -> sighting(1, "dst_ip/24 HAVING bytes > 20 Gbps", block, 50 * GBPS, 100))
             .toList();
-    assertThat(AttackGrouping.of(blocks, (list, label, prefix) -> false)).hasSize(2);
+    assertThat(AttackGrouping.of(blocks, (list, label, prefix) -> false, (wide, unlisted) -> false))
+        .hasSize(2);
   }
 
   @Test
@@ -126,7 +129,10 @@ class OtherUnitsTest {
       AlertRule saved = AlertRule.newBuilder().setNumber(rule).build();
       known.add(saved, "", AlertProgress.getDefaultInstance(), List.of());
     }
-    tracker.accept(epoch, AttackGrouping.of(List.of(all), (list, label, prefix) -> false), known);
+    tracker.accept(
+        epoch,
+        AttackGrouping.of(List.of(all), (list, label, prefix) -> false, (wide, unlisted) -> false),
+        known);
   }
 
   private static Sighting sighting(long rule, String text, String key, double amount, long since) {

@@ -15,9 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each attack has one true record. Beside each marked test is the same without its trigger. */
+/** Each attack has one true record. Beside each hard case is the same without its trigger. */
 class RecordedAttacksTest {
   private static final String HOST = "203.0.113.7";
   private static final String PREFIX = "203.0.113.0/24";
@@ -44,14 +43,68 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4201: a new leader reads the epochs before the narrowing again",
-      withExceptions = AssertionError.class)
   void anAttackThatNarrowedIsStillOneIncidentUnderANewLeader() {
     rampUpOnOneHost();
     recorder.changeLeader();
     recorder.run(1, new Flood(HOST, 90_000));
     assertThat(targets()).containsExactly(HOST);
+  }
+
+  @Test
+  void anAttackThatRampsUpInAnOutageIsOneIncidentThoughTheNewestEpochComesFirst() {
+    addRulesForHostsAndPrefixes(BYTES, MINUTE);
+    Flood usual = new Flood(PREFIX, 7_000);
+    recorder.run(2, usual);
+    recorder.runWithoutMajority(3, usual, new Flood(HOST, 6_000));
+    recorder.runWithoutMajority(4, usual, new Flood(HOST, 90_000));
+    recorder.publishNewestEpoch();
+    recorder.recordAfter(UnreadEpochs.ORDER_MS);
+    assertThat(targets()).as("while the backlog takes long").containsExactly(HOST);
+    recorder.publishBacklog();
+    assertThat(targets()).containsExactly(HOST);
+    assertThat(only().getLastEpoch() - only().getFirstEpoch() + 1).isEqualTo(7);
+  }
+
+  @Test
+  void aCarpetIsRecordedThoughItsOwnAlertStillHoldsFromAHostsFlood() {
+    addRulesForHostsAndPrefixes(BYTES, 15 * MINUTE);
+    recorder.run(2, new Flood(HOST, 40_000));
+    recorder.run(2);
+    recorder.run(3, new Flood("203.0.113.128/25", 19_200));
+    recorder.changeLeader();
+    recorder.record();
+    assertThat(targets()).containsExactly(HOST, PREFIX);
+  }
+
+  @Test
+  void aFloodsTailIsNoSecondIncidentUnderANewLeader() {
+    rampUpOnOneHost();
+    Flood[] tail = {new Flood(PREFIX, 7_000), new Flood(HOST, 6_000)};
+    recorder.run(3, tail);
+    recorder.changeLeader();
+    recorder.run(3, tail);
+    assertThat(targets()).containsExactly(HOST);
+  }
+
+  @Test
+  void anAttackEarlyInABacklogIsRecordedByALeaderThatBeginsAfterIt() {
+    recorder.addRule("dst_ip", ANY_PORT, BYTES, MINUTE);
+    recorder.run(2);
+    recorder.runWithoutMajority(2, new Flood(HOST, 30_000));
+    recorder.runWithoutMajority(8 * MINUTE);
+    recorder.publishBacklogUnrecorded();
+    recorder.changeLeader();
+    recorder.record();
+    assertThat(targets()).containsExactly(HOST);
+  }
+
+  @Test
+  void aPeakKeepsItsUpperBoundIfOneOfItsRulesCountsAllOfEachEpoch() {
+    recorder.addRule("dst_ip", 123, BYTES, MINUTE);
+    recorder.addRule("dst_ip", ANY_PORT, BYTES + " OVER 1m", MINUTE);
+    recorder.addRule("dst_ip", ANY_PORT, BYTES, MINUTE);
+    recorder.run(3, new Flood(HOST, 30_000));
+    assertThat(only().getSeries(0).getPeak().getPartial()).isFalse();
   }
 
   private void rampUpOnOneHost() {
@@ -67,9 +120,6 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4202: narrowing clears every measure's peak, and keeps its values",
-      withExceptions = AssertionError.class)
   void peaksBoundTheirSeriesAfterAnAttackNarrowsWithLargerPackets() {
     assertPeaksBoundTheirSeriesAfterNarrowingTo(10_000);
   }
@@ -92,9 +142,6 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4203: a window's mean is given with the bounds of a peak",
-      withExceptions = AssertionError.class)
   void aPeakHoldsAShortFloodUnderARuleWithAWindow() {
     assertThePeakAllowsAShortFloodUnder(BYTES + " OVER 1m");
   }
@@ -113,11 +160,18 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4203: a filtered query is taken to measure its whole target",
-      withExceptions = AssertionError.class)
   void aPeakHoldsBothVectorsUnderARuleForEach() {
     assertThePeakAllowsTwoVectorsUnderRulesFor(53, 1900);
+  }
+
+  @Test
+  void followUpsLoseTheirRulesFilterOnceARuleWithAnotherFires() {
+    recorder.addRule("dst_ip", 53, BYTES, MINUTE);
+    recorder.addRule("dst_ip", 1900, BYTES, MINUTE);
+    recorder.run(2, new Flood(HOST, 53, 20_000, 1));
+    assertThat(only().getLeadFilterDigest()).isNotZero();
+    recorder.run(2, new Flood(HOST, 53, 20_000, 1), new Flood(HOST, 1900, 30_000, 1));
+    assertThat(only().getLeadFilterDigest()).isZero();
   }
 
   private void assertThePeakAllowsTwoVectorsUnderRulesFor(int... sourcePorts) {
@@ -134,9 +188,6 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4204: a new leader reads further back than the incidents that it loads",
-      withExceptions = AssertionError.class)
   void anEndedAttackIsNotRecordedAgainAfterAnOutageOfTwoMinutes() {
     assertAnEndedAttackIsRecordedOnceThroughAnOutageOf(2 * MINUTE + 2);
   }
@@ -158,9 +209,6 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4205: an unlisted host explains a threshold's worth for its whole hold-down",
-      withExceptions = AssertionError.class)
   void aCarpetIsRecordedDuringAHostsHoldDown() {
     assertACarpetIsRecordedAfterAFloodWithAHoldDownOf(15 * MINUTE);
   }
@@ -180,9 +228,6 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4206: a backlog's ended alert is forgotten before the recorder has read it",
-      withExceptions = AssertionError.class)
   void anAttackEarlyInAnOutageOfEightMinutesIsRecorded() {
     assertAnAttackIsRecordedEarlyInAnOutageOf(8 * MINUTE);
   }
@@ -205,9 +250,6 @@ class RecordedAttacksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "C-4207: the epochs before the one that fired the alert are no attack",
-      withExceptions = AssertionError.class)
   void anAttackThatBeginsInAnOutageKeepsItsStartAndPeakThoughTheNewestEpochComesFirst() {
     beginAnAttackInAnOutage();
     recorder.publishNewestEpoch();

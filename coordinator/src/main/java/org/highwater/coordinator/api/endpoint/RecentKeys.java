@@ -25,13 +25,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It parses only as many keys of an answer as are asked for. Of those it remembers the ones that
  * no later answer has surpassed, as a sliding maximum does, which is about four for a steady key. A
- * scrape therefore reads only the answers that are new since the last. Any thread may use it.
+ * scrape therefore reads only the answers that are new since the last, which for a backlog is less
+ * work than publishing them was. Any thread may use it.
  */
 public final class RecentKeys {
   private static final long SPAN_MS = 60_000;
-
-  /** After an outage, hours of answers can be published in a minute. Only the newest are read. */
-  private static final int MAX_EPOCHS = 64;
 
   /**
    * A key takes about 200 bytes, so this is a tenth of the heap. Further answers are read again.
@@ -90,8 +88,7 @@ public final class RecentKeys {
 
   Minute lastMinute() {
     long sinceMs = backend.fleet().clusterTimeMs() - SPAN_MS;
-    List<Long> epochs =
-        backend.state().answers().epochsWrittenSince(sinceMs).stream().limit(MAX_EPOCHS).toList();
+    List<Long> epochs = backend.state().answers().epochsWrittenSince(sinceMs);
     Set<Long> wanted = Set.copyOf(epochs);
     remembered.keySet().removeIf(name -> !wanted.contains(name.epoch()));
     rememberedKeys.set(remembered.values().stream().mapToLong(one -> one.keys().size()).sum());
