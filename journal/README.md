@@ -65,6 +65,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 ## Merging and publishing
 
 - [Where the time goes](where-the-time-goes.md)
+- [One schedule for an epoch](one-schedule.md)
 - [Why answers stayed late after failures in a storm](storms-and-failures.md)
 - [A switch that moves in the close](moved-switches.md)
 - [The wait in three rough sites](the-wait-in-three-rough-sites.md)

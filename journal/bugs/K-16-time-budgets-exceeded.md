@@ -64,3 +64,8 @@ That part is fixed: see [the journal](../sites.md#cuts-between-two-of-three-site
 **A busy switch can still miss one.** A model that had not written the code ran new seeds: 1 of 200 of `SITES` failed so, and 2 of 120 of `FAR_SITES`, each after a single one-way cut within 70 ms of a close.
 In seed 5059, the switch's home is the only aggregator of its site, and the cut hides the site of its standbys. The third site has none of its 19 frames, and the uplink needs 1.2 s to send them again.
 Next, try a lone aggregator's two standbys in two different sites. `SimulationTest.aBusySwitchWhoseHomeAndStandbysAreCutApartAtACloseIsInRevisionZero` is marked as expected to fail.
+
+## With one schedule
+
+The case of seed 5059 passes now, in five variants of its delays, since an epoch [waits until its last merge](../one-schedule.md) for a switch that has lost its home. Its test is no longer marked.
+A stall of a second fits after the cutoff up to a round trip of 100 ms. A leader that stalls while it commits at the cutoff does not, if the election is slow: `LargeEpochsTest.aLeaderThatStallsWhileItCommitsAtTheCutoffCostsNoDeadline` is marked.

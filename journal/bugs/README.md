@@ -817,3 +817,5 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-4401](R-4401-a-restart-looks-like-a-duplicate.md). Beside coordinators of 0.2.0, a restarted switch was taken for a duplicate
 - [R-4403](R-4403-restarted-duplicates-are-counted.md). Two processes of one switch restarted in an outage, and one's half of the traffic counted as the whole
 - [R-4404](R-4404-an-old-leader-finishes-owed-epochs.md). In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home
+- [K-3031](K-3031-a-slow-merge-moves-the-cutoff.md). After a slow large merge, the cutoff came early for a minute
+- [V-3006](V-3006-one-slow-machine-delays-every-answer.md). One slow machine added about 700 ms to every wait

@@ -4,21 +4,22 @@ import java.util.function.IntSupplier;
 import org.highwater.core.time.EpochSchedule.Links;
 
 /**
- * Divides the 3 s between an epoch's close and its deadline, and owns every timer on which that
- * deadline depends. Switches, coordinators and admission all read their times from here.
+ * Divides the 3 s between an epoch's close and its deadline, into an {@link EpochSchedule}, and
+ * holds the report path's other timers.
  *
- * <p>A merge starts at the {@linkplain EpochSchedule#cutoffMs cutoff} at the latest. The worst that
- * can follow is a failure just before the merge's answers are committed, which costs either an
+ * <p>Switches are awaited until the {@linkplain EpochSchedule#cutoffMs cutoff}. The worst that can
+ * follow is a failure just before the merge's answers are committed, which costs either an
  * election, or its detection and a second merge:
  *
  * <pre>
  * cutoff + merge + max(election, suspicion + second merge) + commit &le; 3,000 ms
  * </pre>
  *
- * {@link #mergeCapacity} is the most reports an epoch for which that holds. Over long round trips
- * the time holds either a full uplink's last frames or that failure, and the cutoff waits for the
- * frames: they are common, and a failure in the same epoch's last moment is not. docs/protocol.md
- * works through the numbers, and journal/long-round-trips.md has the reasons.
+ * {@link #mergeCapacity} is the most reports an epoch for which that holds. Over longer round
+ * trips, a full uplink's last frames come later than that sum allows, and the cutoff waits for
+ * them. Up to 100 ms, the sum then holds for the provisional merge, which starts by the {@linkplain
+ * EpochSchedule#fallbackMs fallback}. Beyond that, a failure in an epoch's last second can make it
+ * late: see journal/one-schedule.md.
  *
  * @param leastRoundTripMs what is allowed for a round trip, however short the measured ones are
  * @param linkBitsPerSecond of one coordinator's link to the others

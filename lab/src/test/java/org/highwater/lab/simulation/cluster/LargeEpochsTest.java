@@ -101,12 +101,12 @@ class LargeEpochsTest {
     return faultsOf(cluster, EPOCH, healthy);
   }
 
-  /** A merge takes about 1.4 s, so one that began at the cutoff would be late. */
+  /** A merge takes about 1.3 s, so one that began at the cutoff would be late. */
   @ParameterizedTest
   @ValueSource(longs = {4, 7})
   void slowMergesKeepTheDeadlineFromTheFirstOn(long seed) {
     SimulatedCluster cluster = started(seed);
-    cluster.coordinators.forEach(each -> each.taskMs = 180);
+    cluster.coordinators.forEach(each -> each.taskMs = 300);
     DeviceSet healthy = holdUp(cluster, Straggler.DIES, EPOCH);
     cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1));
 
@@ -117,7 +117,7 @@ class LargeEpochsTest {
   @ValueSource(longs = {4, 7})
   void aSlowMergeCostsTheNextEpochNoSwitchThatMakesTheCutoff(long seed) {
     SimulatedCluster cluster = started(seed);
-    cluster.coordinators.forEach(each -> each.taskMs = 180);
+    cluster.coordinators.forEach(each -> each.taskMs = 300);
     cluster.timeline.runUntil(Epochs.closeMs(EPOCH) - 50);
     cluster.switches.getFirst().pause(2_000);
     cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1) - 1_000);

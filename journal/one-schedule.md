@@ -1,0 +1,59 @@
+# One schedule for an epoch
+
+## The problem
+
+With 4,000 real switches in three sites 90 ms apart, a calm answer took 1,780 ms and a storm's 2,293, for a limit of 480. The coordinators mostly waited. A review found that five formulas chose the cutoff, that the choice could change during a close, and that credit, the switches and admission each planned for another.
+At 90 ms the cutoff, the merge's messages, an election and the commit added up to 3,065 ms.
+
+We took the wait for a matter of the cutoff. [A traced run](runs/real-fleet-traced.md) showed that it was mostly three other things:
+
+| what an epoch waited for | how long |
+| --- | --- |
+| spare copies, whenever one switch lagged. This was the 780 ms that we had blamed on the lagging switches themselves | until 930 ms |
+| a seal that was made at about 96 ms, and then waited in its switch for the acknowledgement of the frames before it | 280 ms at the median, and up to 1,139 |
+| in a storm, switches that had caught up a little, were awaited again, and did not come. Each such change also withdrew the standing merge | until the cutoff, in 11 epochs of 16 |
+
+## The design
+
+**One formula.** Three of the five turned out to be one: the latest moment that leaves time for a failure, less an allowance for lost packets, but no sooner than the switches that can be in the answer need. It gives exactly the old usual, paced and overfull cutoffs at every round trip from 40 ms on.
+`TimeBudget.schedule` computes an `EpochSchedule`, whose constructor refuses moments that are out of order or that pass the deadline. `FirstMergeTiming` fixes it from the close to the deadline.
+The merge, the last resort, credit and the judgement of lagging switches read that object. A switch computes the same from the round trip that it is told, and admission from the measured one.
+
+The schedule is not sent. Its two inputs are in the heartbeats already, and coordinators that do not hear each other are in no merge together. A switch is not told that links are paced, since credit then decides what it sends.
+
+**Answers at hand, in place of a learned cutoff.** The fourth formula moved the cutoff by the last three slow merges. It came one epoch too late, and then cost a minute's answers their late switches (K-3031). An earlier form had predicted from the epoch's bytes, and [was replaced by that one](cutoff.md).
+Both guess how long a merge will take. A provisional merge needs no guess: it starts when the seals pause, or at the fallback, and its answers are held. If the merge is slow, they are the answers. If it is quick, the next one adds the late switches, and builds on its counts as a revision does.
+Large epochs had none, because two such merges starve each other. So a large epoch's next merge waits until the provisional one says that it is prepared, unless the last awaited switch comes before the cutoff, which ends it.
+
+**A stalled aggregator is waited for.** The fifth formula extended the cutoff after a loss, but only in small epochs, and with five coordinators at 90 ms by nothing. So a stall of a second cost a third of the switches.
+Now any epoch waits until the last merge for switches that have lost their home, and holds its answers until the last resort while an absent aggregator has a report that they lack. A merge whose participant wakes is released though that one is out of the view.
+This spends the time that was kept for a *second* failure in the same epoch. One stall is far more common.
+
+**Behind at the close.** A home names the switches that two statuses in a row have shown to be further behind than the cutoff. That overrides the 1.5 s for which the others remember a switch as keeping up, and it holds until the epoch's deadline.
+One status would drop a switch that was only paused. If over a tenth of the fleet is named, nobody is dropped so, since they will catch up together. This replaces a limit of 2 s and a patience of 15 s.
+
+**The last frames.** A switch sends at most 64 kB beyond what is acknowledged, and about 480 of `kestrel`'s close with 64 to 80. A sealed epoch may now have two such windows if that ends it. If its home fails just then, up to 64 kB more of that second's uplink is wasted. The sweeps of failovers on full uplinks pass as before.
+
+## What was tried and not built
+
+- **An answer from each aggregator's first message** was [proved and simulated](answers-from-first-messages.md). It would cover a fifth of the wait, and make no calm epoch wholly `ok`.
+- **Participants that go on by themselves at the cutoff** would save the release's trip. But one that wakes from a stall would go on before it had read its sockets, and only the initiator knows of a switch that has moved. Reasoned only.
+- **An earlier cutoff,** at about 1,300 ms, would make every sum add up with no provisional merge. A full uplink needs 1,455 with the worst clock, so switches would have to plan smaller closing bursts, which admission prices. Reasoned only.
+
+## Wrong guesses
+
+- That the simulation would show the stall's cost. The old code passed the same sweep, since its reports are so small that copies and resends are instant. `LargeEpochTest` shows it, with reports of a megabyte and no copies.
+- That a switch which has delivered stays awaited. It has no more to say, so it expired from the awaited set while its report lay at the stalled aggregator, and the others' answers went out at once.
+- That an epoch is large by its view. With the one large aggregator stalled, the others fell to the last resort, and published one switch.
+- That it is enough to release every provisional merge at the last resort. The poorer one won the race. The fullest now goes first.
+
+## What does not add up
+
+Up to a round trip of 100 ms, a stall of a second or a budgeted election fits after the cutoff (`TimeBudgetTest`). Beyond that it does not, and at 300 ms no failure fits after a full uplink's last frames.
+Even at 90 ms, a leader that stalls while it commits at the cutoff is late if the election is among the slowest measured: 3,033 ms in the simulation. Both remain [K-16](bugs/K-16-time-budgets-exceeded.md).
+
+## Tests that changed
+
+Three tests forced the cutoff with a clock that was 1.9 s slow. Such a switch is now not awaited at all, so they use one that stands still for 1.95 s at each close, which forces every epoch's cutoff where the clock forced three.
+`LargeEpochTest.afterASlowMergeTheNextCutoffKeepsTheDeadline` asserted that the first slow epoch was late and the second not. `LargeEpochsTest.slowMergesKeepTheDeadlineFromTheFirstOn` replaces it.
+`TimeBudgetTest` no longer asserts that a second merge fits after an extended wait, for the reason above.
