@@ -81,6 +81,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [Revisions that build on the first merge](cheap-revisions.md)
 - [Hot twins, or lazy copies](twins-or-lazy-copies.md)
 - [One change of the view for one pause](one-change-for-a-pause.md)
+- [Suspicion only chooses a merge's participants](suspicion.md)
 - [What a merge costs, and what lowered it](merge-cost.md)
 - [Copying only what a switch cannot send again](lazy-spare-copies.md)
 - [When an epoch is finished](finished-epochs.md)

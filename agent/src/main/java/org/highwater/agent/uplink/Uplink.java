@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Gets a switch's frames to the coordinators. It stays connected to each of the switch's holders,
  * and sends to one of them, its home.
  *
- * <p>A switch leaves when a coordinator says that the home is out of the view, when the connection
+ * <p>A switch leaves when a coordinator says that the home is dismissed, when the connection
  * closes, or when the home has made no progress for as long as a silent peer is given. It then
  * probes its first standby, which answers with the frames that it holds. If the home has not
  * recovered by then, the standby becomes the home, and is sent exactly the rest. A switch that is

@@ -17,8 +17,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides who is out of the view. It judges this coordinator's links, states what it has found, and
- * computes the {@link MembershipView} from everybody's {@link Statements}. The state of {@link
- * Load} decides how soon one that is left out loses its switches and the lead of the log.
+ * computes the {@link MembershipView} from everybody's {@link Statements}.
+ *
+ * <p>To be out of the view is only to be suspected, which keeps a coordinator out of new merges. It
+ * keeps its switches and the lead of the log until it is <em>dismissed</em>: its connections have
+ * closed, it has asked to be left out, or the suspicion has lasted for a silence. See
+ * journal/suspicion.md.
  */
 final class FailureDetector {
   private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
@@ -38,6 +42,7 @@ final class FailureDetector {
   private List<Member> members = List.of();
   private @Nullable Member self;
   private volatile MembershipView view = MembershipView.NONE;
+  private List<Member> suspected = List.of();
   private List<String> excludedAddresses = List.of();
 
   /** What this node asks for, until a hold-down has passed without a reason for it. */
@@ -45,15 +50,13 @@ final class FailureDetector {
 
   private long absentUntilMs;
   private long servingMs = Long.MIN_VALUE / 2;
-  private long stallNoticedMs = Long.MIN_VALUE / 2;
   private long behindSinceMs = Long.MAX_VALUE;
   private long ranMs;
-  private long judgedMs;
 
-  /** Whether moving a coordinator's switches is costly, and whether no close depends on it. */
-  private boolean areEpochsLarge;
+  /** This node's own, as far as it has run to see it. */
+  private final Suspicion suspicion = new Suspicion();
 
-  private boolean isMidEpoch;
+  private boolean dismissed = true;
 
   /**
    * @param peers by name; the caller keeps them up to date
@@ -107,23 +110,11 @@ final class FailureDetector {
     self = next.stream().filter(member -> member.name().equals(name)).findAny().orElse(null);
   }
 
-  /**
-   * @param midEpoch whether switches that moved only a moment later would still be in the same
-   *     first answers
-   */
-  void setCostOfMoving(boolean epochsLarge, boolean midEpoch) {
-    areEpochsLarge = epochsLarge;
-    isMidEpoch = midEpoch;
-  }
-
   /** Call it at every tick. A node that stood still itself blames nobody for the silence. */
   void noteRunning(long now) {
     long gapMs = now - ranMs;
     if (gapMs > TimeBudget.HEARTBEAT_MS) {
       monitor.onStall(gapMs, now);
-      if (gapMs > budget.suspicionMs() && isWorking()) {
-        stallNoticedMs = ranMs + budget.suspicionMs();
-      }
       stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
       for (Peer peer : peers.values()) {
         peer.delay.excuse(now);
@@ -135,6 +126,9 @@ final class FailureDetector {
     }
     if (gapMs > TimeBudget.SILENCE_MS) {
       majority.stoodStill(now);
+    }
+    if (gapMs > Suspicion.CALM_MS) {
+      suspicion.cover(ranMs, now);
     }
     ranMs = now;
   }
@@ -155,7 +149,6 @@ final class FailureDetector {
    * @param mayRejoin whether an absence that has had its time may end now
    */
   void judge(boolean inTouch, boolean starved, boolean mayRejoin, long now) {
-    judgedMs = now;
     LinkState.Builder own = LinkState.newBuilder().setName(name).setIncarnation(incarnation);
     peers.values().forEach(peer -> judgeLink(peer, own, now));
     majority.count(self, peers.values(), now);
@@ -298,7 +291,10 @@ final class FailureDetector {
         self == null ? MembershipView.NONE : MembershipView.of(members, states, fresh);
     Load before = monitor.load();
     monitor.update(statements, next, now);
-    reviewHoldDown(next, states, now);
+    boolean isOut = !next.contains(name) || !majority.isReached();
+    boolean lasts = outlasts(suspicion, isOut, now);
+    dismissed = isOut && (lasts || dismissed || hasLeft(statements.own(), next));
+    reviewHoldDown(next, states, lasts || absence == LinkState.Absence.HOLD_DOWN, now);
     if (absence != statements.own().getAsksFor()) {
       // The heartbeat that ends its peers' complaints must carry the request already.
       statements.setOwn(statements.own().toBuilder().setAsksFor(absence).build());
@@ -316,26 +312,30 @@ final class FailureDetector {
           statements.own().getLateList());
     }
     view = next;
-    List<Member> byMajority = List.of();
+    suspected = List.of();
     if (next.working().size() < members.size()) {
       List<String> out =
           members.stream().map(Member::name).filter(each -> !next.contains(each)).toList();
       statements.setOwn(statements.own().toBuilder().addAllExcluded(out).build());
       states.set(0, statements.own());
-      byMajority = next.excludedByMajority(members, states);
+      suspected = next.excludedByMajority(members, states);
     }
     for (Peer peer : peers.values()) {
-      peer.includedMs = byMajority.contains(peer.member) ? peer.includedMs : now;
+      boolean isSuspected = suspected.contains(peer.member);
+      peer.dismissed =
+          outlasts(peer.suspicion, isSuspected, now)
+              || (isSuspected && (peer.dismissed || isGone(peer, states)));
     }
     List<String> agreed =
-        byMajority.stream()
-            .filter(member -> member.aggregator() && !isSpared(member.name(), now))
+        suspected.stream()
+            .filter(member -> member.aggregator() && isDismissed(member.name()))
             .map(Member::switchAddress)
             .toList();
     excludedAddresses = agreed.equals(excludedAddresses) ? excludedAddresses : agreed;
   }
 
-  private void reviewHoldDown(MembershipView next, List<LinkState> states, long now) {
+  private void reviewHoldDown(
+      MembershipView next, List<LinkState> states, boolean lasts, long now) {
     // Its links were then late because the others were away, and it may hold what the switches
     // sent.
     boolean afterOutage =
@@ -349,7 +349,7 @@ final class FailureDetector {
     if (!afterOutage
         && next.blamed().contains(name)
         && linksRecentlyLate(name, states) > 1
-        && !mayBeAHiccup(name, now)
+        && lasts
         && !monitor.areLinksPaced()) {
       askFor(LinkState.Absence.HOLD_DOWN, now);
     } else if (absence == LinkState.Absence.HOLD_DOWN && (afterOutage || next.contains(name))) {
@@ -369,50 +369,49 @@ final class FailureDetector {
     return ends.size();
   }
 
-  /** Whether it was in the view so lately that it keeps its work. */
-  boolean isSpared(String member, long now) {
-    Peer peer = peers.get(member);
-    return now - (peer == null ? servingMs : peer.includedMs) < monitor.load().patienceMs()
-        || mayBeAHiccup(member, now);
-  }
-
   /**
-   * Moving the switches of large epochs makes the busiest late for several, and leaves another
-   * aggregator twice the load. A short pause or one lost packet is not worth that. So they stay
-   * until the coordinator would be silent, unless a close is near and more than one link is late.
-   * See journal/storms-and-failures.md.
+   * Whether that suspicion has lasted for a silence, with the quiet before it began. In an overload
+   * everybody is out now and then, so only an unbroken absence counts.
    */
-  private boolean mayBeAHiccup(String member, long now) {
-    Peer peer = peers.get(member);
-    // A pause of this node is noticed by its peers only after a suspicion's time.
-    long includedMs = peer == null ? Math.max(servingMs, stallNoticedMs) : peer.includedMs;
-    return areEpochsLarge
-        && now - includedMs < TimeBudget.SILENCE_MS - budget.suspicionMs()
-        && (peer == null || !excludedAddresses.contains(peer.member.switchAddress()))
-        && (isMidEpoch
-            || linksRecentlyLate(member, statements.within(TimeBudget.SILENCE_MS, now)) == 1);
-  }
-
-  /** See {@link PeerMesh#patienceWithLeaderMs}. */
-  int patienceWithLeaderMs(String leader, boolean urgent, long now) {
-    Peer peer = peers.get(leader);
-    if (urgent && !monitor.load().isOverload() && peer != null && peer.includedMs < judgedMs) {
-      return 0;
+  private boolean outlasts(Suspicion of, boolean isOut, long now) {
+    if (!isOut && monitor.load().isOverload()) {
+      of.end();
     }
-    // The log's wait begins anew with each term, so a failed election would earn a leader another.
-    boolean alive =
-        peer == null
-            ? leader.equals(name)
-            : peer.isOpen() && peer.wasHeardWithin(TimeBudget.OVERLOADED_ELECTION_MS, now);
-    return alive && isSpared(leader, now)
-        ? Math.min(TimeBudget.OVERLOADED_ELECTION_MS, monitor.load().patienceMs())
-        : 0;
+    return isOut && of.renew(now) >= TimeBudget.SILENCE_MS - budget.suspicionMs();
   }
 
-  boolean isBlamed(long now) {
-    boolean onRequest =
-        absence == LinkState.Absence.RELIEF && !view.congested() && !view.contains(name);
-    return (view.blamed().contains(name) || onRequest) && !isSpared(name, now);
+  /** Whether a suspect has closed its connections, has left, or is silent to one in the view. */
+  private boolean isGone(Peer peer, List<LinkState> states) {
+    String other = peer.member.name();
+    return !peer.isOpen()
+        || hasLeft(statements.lastOf(other), view)
+        || (!view.congested()
+            && states.stream()
+                .anyMatch(
+                    each -> view.contains(each.getName()) && each.getSilentList().contains(other)));
+  }
+
+  /** Whether its author asks to be left out, or has lost touch with one that is in the view. */
+  private static boolean hasLeft(LinkState state, MembershipView view) {
+    return state.getAsksFor() != LinkState.Absence.NO_ABSENCE
+        || (!view.congested() && state.getSilentList().stream().anyMatch(view::contains));
+  }
+
+  /** Whether it is out of the view, and is to give up its switches. */
+  boolean isDismissed(String member) {
+    Peer peer = peers.get(member);
+    return peer == null ? dismissed : peer.dismissed;
+  }
+
+  /** Whether this node is dismissed for a fault that makes it a poor leader too. */
+  boolean isUnfitToLead() {
+    boolean onRequest = absence == LinkState.Absence.RELIEF && !view.congested();
+    return dismissed && (view.blamed().contains(name) || onRequest);
+  }
+
+  /** Those that a majority leaves out of the view. */
+  List<Member> suspected() {
+    return suspected;
   }
 
   /** Whether this node is in the view, and reaches a majority. */

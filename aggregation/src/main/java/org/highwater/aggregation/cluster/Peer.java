@@ -73,8 +73,10 @@ final class Peer implements Connection.Listener {
   /** The most bytes of spare copies a second that it is to send here. */
   long copyBytesPerSecond = CopyRate.UNLIMITED;
 
-  /** When it was last not left out of the view by a majority. */
-  long includedMs = NEVER;
+  final Suspicion suspicion = new Suspicion();
+
+  /** Whether a majority has left it out of the view for so long that its switches are to move. */
+  boolean dismissed = true;
 
   /** As of the last tick. */
   boolean reachable;
@@ -225,11 +227,6 @@ final class Peer implements Connection.Listener {
   /** Whether it has acknowledged a heartbeat that this node sent at that time or later. */
   boolean hasAcknowledged(long sentMs) {
     return acknowledgedMs >= sentMs;
-  }
-
-  /** Whether a heartbeat has come in so long, whoever stood still. */
-  boolean wasHeardWithin(int ms, long now) {
-    return now - heardMs < ms;
   }
 
   /** Adds this node's acknowledgements. */

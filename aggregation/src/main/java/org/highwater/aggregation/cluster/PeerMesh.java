@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,8 +104,6 @@ public final class PeerMesh implements Connection.Listener {
 
   private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
-  private final TimeBudget budget;
-  private boolean areEpochsLarge;
   private long judgeAtMs = Long.MIN_VALUE;
   private boolean hasSites;
   private long statsNumber;
@@ -131,7 +128,6 @@ public final class PeerMesh implements Connection.Listener {
     this.clock = clock;
     this.store = store;
     this.listener = listener;
-    this.budget = budget;
     link = new InboundLink(budget);
     majority = new MajorityTracker(clock);
     monitor = new LoadMonitor(link);
@@ -269,9 +265,6 @@ public final class PeerMesh implements Connection.Listener {
         peers.values().stream().map(peer -> peer.delay).toList(), copies.areHeldBack(now), now);
     copies.limitArrivals(isBehindSwitches() ? 0 : link.copyBytesPerSecond(now), now);
     peers.values().forEach(peer -> peer.keepConnected(dialer, now));
-    boolean awaitsSeals =
-        closing && Math.floorMod(time.nowMs(), Epochs.LENGTH_MS) < budget.schedule().cutoffMs();
-    detector.setCostOfMoving(areEpochsLarge, isBetweenMerges(awaitsSeals));
     detector.judge(inTouch, starved, isBetweenMerges(closing), now);
     copies.setView(view());
     disks.count(catalog.members(), this::reaches, this::hasCurrentLog);
@@ -295,17 +288,6 @@ public final class PeerMesh implements Connection.Listener {
   /** A third coordinator may tell of it before its own connections are up. */
   private boolean isAlive(Peer peer, long now) {
     return peer.isOpen() || statements.isHeard(peer.member.name(), now);
-  }
-
-  /**
-   * How long the log may wait for that leader beyond its usual timeouts. A process that has ended
-   * has closed its connections, and is not waited for.
-   *
-   * @param urgent whether first answers are due. Paced links alone are then no reason to wait for a
-   *     leader that a majority has left out of the view
-   */
-  public int patienceWithLeaderMs(String leader, boolean urgent) {
-    return detector.patienceWithLeaderMs(leader, urgent, clock.monotonicMs());
   }
 
   /** Adds what the mesh itself has to say, and sends it to every peer. */
@@ -384,25 +366,12 @@ public final class PeerMesh implements Connection.Listener {
     return detector.view();
   }
 
-  /**
-   * The view's aggregators, and those that were left out only for being late: they have asked for
-   * no relief, and all of these still hear each other.
-   */
-  public List<String> aggregatorsAtWork() {
-    List<String> all = new ArrayList<>(view().members());
-    for (Member member : catalog.aggregators()) {
-      String other = member.name();
-      LinkState own = statements.lastOf(other);
-      if (!all.contains(other)
-          && reaches(other)
-          && own.getAsksFor() != LinkState.Absence.RELIEF
-          && all.stream().noneMatch(own.getSilentList()::contains)
-          && all.stream()
-              .noneMatch(each -> statements.lastOf(each).getSilentList().contains(other))) {
-        all.add(other);
-      }
-    }
-    return all;
+  /** The aggregators that keep their switches: the view's, and those that are only suspected. */
+  public List<String> homes() {
+    return catalog.aggregators().stream()
+        .map(Member::name)
+        .filter(each -> reaches(each) && !detector.isDismissed(each))
+        .toList();
   }
 
   /**
@@ -424,11 +393,6 @@ public final class PeerMesh implements Connection.Listener {
   /** Holds back the spare copies of earlier epochs, until the next call. */
   public void copyOnlyFrom(long epoch) {
     copies.firstEpoch = epoch;
-  }
-
-  /** Tells whether the last epochs had more reports than one aggregator can merge alone. */
-  public void setEpochsLarge(boolean large) {
-    areEpochsLarge = large;
   }
 
   public Load load() {
@@ -457,7 +421,7 @@ public final class PeerMesh implements Connection.Listener {
 
   /** Whether switches may have it as their home. */
   public boolean keepsSwitches() {
-    return isServing() || (copies.isAggregator() && detector.isSpared(name, clock.monotonicMs()));
+    return copies.isAggregator() && !detector.isDismissed(name);
   }
 
   /** Whether it serves, and has lately been short of nothing itself. */
@@ -521,14 +485,29 @@ public final class PeerMesh implements Connection.Listener {
     return (int) Math.min(MAX_SAMPLE_DIVISOR, 1 + FLEET_SAMPLE_BYTES / epochBytes);
   }
 
-  /** Whether this node is out of the view for a fault that would also make it a poor leader. */
-  public boolean isBlamed() {
-    return detector.isBlamed(clock.monotonicMs());
+  /**
+   * Whether the cluster's load explains that member's lateness. The log's own timeouts are as quick
+   * as a suspicion, and would then depose one leader after another.
+   */
+  public boolean mayBeLateForLoad(String member) {
+    return switch (load()) {
+      case NORMAL -> false;
+      case PACED -> view().contains(member);
+      case CONGESTED, CPU_BOUND -> !detector.isDismissed(member);
+    };
   }
 
-  /**
-   * Where switches reach those that a majority leaves out of the view. A new object means a change.
-   */
+  /** Whether this node is dismissed for a fault that makes it a poor leader too. */
+  public boolean isUnfitToLead() {
+    return detector.isUnfitToLead();
+  }
+
+  /** Those that a majority leaves out of the view, whether or not they are dismissed. */
+  public List<Member> suspected() {
+    return detector.suspected();
+  }
+
+  /** Where switches reach those that are dismissed. A new object means a change. */
   public List<String> excludedAddresses() {
     return detector.excludedAddresses();
   }

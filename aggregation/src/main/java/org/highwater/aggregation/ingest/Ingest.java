@@ -309,6 +309,16 @@ public final class Ingest implements Connection.Listener {
     mesh.link().onDated(session.delay, sentMs + session.connection.waitedMs(), session.heardMs);
   }
 
+  /** Asks those of these switches that are connected here for a sign of life. */
+  public void askForStatus(BitSet switches) {
+    long now = clock.monotonicMs();
+    for (SwitchSession session : List.copyOf(table.sessions())) {
+      if (session.status != null && switches.get(session.device)) {
+        downstream.askForStatus(session, now);
+      }
+    }
+  }
+
   private void askWitnesses(long now) {
     List<SwitchSession> all = table.sessions();
     for (int asked = 0; asked < Math.min(WITNESSES_PER_TICK, all.size()); asked++) {

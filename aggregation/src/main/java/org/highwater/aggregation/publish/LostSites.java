@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.highwater.aggregation.cluster.Load;
@@ -15,7 +16,7 @@ import org.highwater.core.time.TimeBudget;
 /**
  * Tells a site that is cut off from one that has only lost its aggregators. Switches are normally
  * awaited for {@link TimeBudget#EXPIRY_MS} after they were last heard, in case they are changing
- * homes. But the other sites tell them when their homes are left out of the view, and one that is
+ * homes. But the other sites ask them for a status when their homes are suspected, and one that is
  * alive replies at once. If not one of a site's switches has replied in time, the site is gone. See
  * journal/sites.md.
  */
@@ -23,22 +24,28 @@ public final class LostSites {
   /** A coordinator names the switches that it hears in every second heartbeat. */
   private static final int NAMED_WITHIN_MS = 3 * TimeBudget.HEARTBEAT_MS;
 
-  /** When all aggregators of a site were found to be excluded, and whose homes they were. */
+  /** When all aggregators of a site were found to be suspected, and whose homes they were. */
   private record Loss(long sinceMs, BitSet switches) {}
 
   private final PeerMesh mesh;
   private final Function<String, BitSet> lastHomedAt;
   private final IntFunction<BitSet> keepingUp;
+  private final Consumer<BitSet> askForStatus;
   private final Map<String, Loss> losses = new HashMap<>();
   private final BitSet gone = new BitSet();
-  private List<String> excluded = List.of();
+  private List<Member> suspected = List.of();
 
   /**
    * @param lastHomedAt the switches that a coordinator last called its own
    * @param keepingUp the switches that were named as alive in the last so many ms
+   * @param askForStatus asks those of the switches that are connected to this node
    */
   public LostSites(
-      PeerMesh mesh, Function<String, BitSet> lastHomedAt, IntFunction<BitSet> keepingUp) {
+      PeerMesh mesh,
+      Function<String, BitSet> lastHomedAt,
+      IntFunction<BitSet> keepingUp,
+      Consumer<BitSet> askForStatus) {
+    this.askForStatus = askForStatus;
     this.mesh = mesh;
     this.lastHomedAt = lastHomedAt;
     this.keepingUp = keepingUp;
@@ -46,8 +53,8 @@ public final class LostSites {
 
   /** Call it after each tick of the mesh. */
   public void tick(Catalog catalog, long nowMs) {
-    if (!excluded.equals(mesh.excludedAddresses())) {
-      excluded = mesh.excludedAddresses();
+    if (!suspected.equals(mesh.suspected())) {
+      suspected = mesh.suspected();
       catalog.sites().forEach(site -> review(site, catalog, nowMs));
     }
     gone.clear();
@@ -73,12 +80,13 @@ public final class LostSites {
   private void review(String site, Catalog catalog, long nowMs) {
     List<Member> aggregators =
         catalog.aggregators().stream().filter(member -> member.site().equals(site)).toList();
-    if (aggregators.stream().allMatch(member -> excluded.contains(member.switchAddress()))) {
+    if (!suspected.containsAll(aggregators)) {
+      losses.remove(site);
+    } else if (!losses.containsKey(site)) {
       BitSet switches = new BitSet();
       aggregators.forEach(member -> switches.or(lastHomedAt.apply(member.name())));
-      losses.putIfAbsent(site, new Loss(nowMs, switches));
-    } else {
-      losses.remove(site);
+      losses.put(site, new Loss(nowMs, switches));
+      askForStatus.accept(switches);
     }
   }
 

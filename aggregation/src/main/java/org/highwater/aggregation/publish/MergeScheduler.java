@@ -253,7 +253,6 @@ public final class MergeScheduler {
         .forEach(state -> provisional(state).forEach(attempt -> end(state, attempt)));
     lastLargeEpoch = timing.isLarge(lastClosed) ? lastClosed : lastLargeEpoch;
     movedReports.passOn(lastClosed, catalog);
-    mesh.setEpochsLarge(lastLargeEpoch >= lastClosed - 1);
     // A node that has ceased to be the first still sees its own merges through.
     epochs
         .subMap(lastClosed, true, lastClosed + 1, true)
@@ -360,14 +359,14 @@ public final class MergeScheduler {
   }
 
   /**
-   * A participant that was held up for a moment stays out of the view for seconds, and still does
-   * its part. A second merge of a large epoch would lack its switches, and starve the first one.
-   * After the cutoff there is no time to find that out.
+   * A participant that was held up for a moment is out of the view, and still does its part. A
+   * second merge of a large epoch would lack its switches, and starve the first one. After the
+   * cutoff there is no time to find that out.
    */
   private boolean hasLargeMergeAtWork(long epoch) {
     return epoch == lastLargeEpoch
         && sinceCloseMs(epoch) < timing.schedule().cutoffMs()
-        && merges.isMerging(epoch, mesh.aggregatorsAtWork());
+        && merges.isMerging(epoch, mesh.homes());
   }
 
   /**

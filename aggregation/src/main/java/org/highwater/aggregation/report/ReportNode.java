@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -44,7 +45,6 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
-import org.highwater.core.time.EpochSchedule.Links;
 import org.highwater.core.time.EpochStep;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -201,7 +201,8 @@ public final class ReportNode {
             clock,
             metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, slow, ingest.delivery());
-    lostSites = new LostSites(mesh, fleet::lastSwitchesAt, fleet::keepingUpWithin);
+    lostSites =
+        new LostSites(mesh, fleet::lastSwitchesAt, fleet::keepingUpWithin, ingest::askForStatus);
     ExpectedSwitches expected =
         new ExpectedSwitches(
             mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin, fleet::behind);
@@ -409,16 +410,31 @@ public final class ReportNode {
     for (Member member : catalog.members()) {
       lastLeader = log.isLeader(member.name()) ? member.name() : lastLeader;
     }
-    long now = time.nowMs();
-    boolean urgent =
-        watermark.isClosing(now)
-            && now - Epochs.startMs(Epochs.at(now)) >= budget.schedule(Links.PACED).cutoffMs();
-    log.setPatience(mesh.patienceWithLeaderMs(lastLeader, urgent));
-    if (mesh.isBlamed() || mesh.disks().othersHaveMoreRoom()) {
+    log.setPatience(mesh.mayBeLateForLoad(lastLeader) ? TimeBudget.OVERLOADED_ELECTION_MS : 0);
+    if (mesh.isUnfitToLead()) {
+      successor().ifPresentOrElse(log::handLeadTo, log::yieldLead);
+    } else if (mesh.disks().othersHaveMoreRoom()) {
       log.yieldLead();
     } else if (log.isLeader(name)) {
-      leaderPlacement.betterLeader(catalog.members(), now).ifPresent(log::handLeadTo);
+      leaderPlacement.betterLeader(catalog.members(), time.nowMs()).ifPresent(log::handLeadTo);
     }
+  }
+
+  /**
+   * A leader that resigns is followed by the voter with the newest log. That is its neighbour,
+   * which a cut between sites has left out of the view too. Only then is a successor named, since a
+   * named transfer is the slower over a lossy link.
+   */
+  private Optional<String> successor() {
+    List<String> reached =
+        catalog.members().stream()
+            .filter(each -> each.voter() && !each.name().equals(name))
+            .map(Member::name)
+            .filter(mesh::reaches)
+            .toList();
+    return reached.stream().allMatch(mesh.view()::contains)
+        ? Optional.empty()
+        : reached.stream().filter(this::isFitToLead).findFirst();
   }
 
   private boolean isFitToLead(String member) {

@@ -61,7 +61,7 @@ class LargeEpochTest {
     }
   }
 
-  /** A pause of 500 ms keeps a node out of the view for 5 s. The node "a" is the initiator. */
+  /** The node "a" is the initiator. */
   @ParameterizedTest
   @ValueSource(strings = {"a", "c"})
   void aParticipantsPauseStartsNoSecondMergeWhileTheFirstCanStillEnd(String paused) {
@@ -130,11 +130,13 @@ class LargeEpochTest {
   }
 
   @Test
-  void aPauseJustBeforeACloseMovesSwitchesAtOnce() {
+  void aPauseJustBeforeACloseMovesSwitchesOnlyOnceItIsASilence() {
     ReportNodeFixture cluster = answeredCluster(4_100);
     cluster.paused = "c";
     cluster.run(550);
+    assertThat(wereSwitchesToldToMove(cluster)).isFalse();
 
+    cluster.run(300);
     assertThat(wereSwitchesToldToMove(cluster)).isTrue();
   }
 

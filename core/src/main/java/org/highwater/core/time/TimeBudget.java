@@ -50,15 +50,13 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
   public static final int PAUSE_TOLERANCE_MS = 200;
 
   /**
-   * A peer that has not answered for this long is unreachable. Unlike one that is only late, it is
-   * excluded from the view even in a general congestion.
+   * A peer that has not answered for this long is unreachable, and a switch leaves a home that is
+   * so overdue. Unlike one that is only late, it is out of the view even in a general congestion.
+   * It is as long as a failover can wait: see journal/suspicion.md.
    */
   public static final int SILENCE_MS = 750;
 
-  /**
-   * In an overload, a coordinator keeps its switches and the log's lead until it has been silent or
-   * out of the view for this long. It is three backed-off retransmissions and a silence.
-   */
+  /** How long a congested connection may be silent: three backed-off resends and a silence. */
   public static final int CONGESTED_SILENCE_MS = 3 * SILENCE_MS;
 
   /**
@@ -67,7 +65,7 @@ public record TimeBudget(int leastRoundTripMs, long linkBitsPerSecond, IntSuppli
    */
   public static final int OVERLOADED_ELECTION_MS = SILENCE_MS + PAUSE_TOLERANCE_MS + HEARTBEAT_MS;
 
-  /** A coordinator that was excluded stays out for this long, and switches avoid it as long. */
+  /** A coordinator that was dismissed stays out for this long, and switches avoid it as long. */
   public static final int HOLD_DOWN_MS = 5_000;
 
   /** How long absent switches are waited for: over twice their longest pause between dials. */
