@@ -1,6 +1,4 @@
-# I-4607. A port whose options give no rate has its domain's
-
-**Open.**
+# I-4607. A port whose options gave no rate had its domain's
 
 ## How it showed
 
@@ -8,12 +6,19 @@ Found by a model that tested the input and had not written it, with scripted rou
 
 ## Cause
 
-`SamplingRates.learn` keeps no statement for an empty rate.
+`SamplingRates.learn` kept no statement for an empty rate.
 
 ## Fix
 
-Not tried. A 0 may also mean that the port inherits the domain's rate, and no real router's exports were at hand to tell which is usual.
+A 0 may mean that the port is unsampled or that it inherits, and no real router's exports were at hand to tell which is usual. So neither is guessed. Empty scopes are kept, and a record that one may cover gets a wider scope's rate only with `all_monitors_sample`. Otherwise its switch is `missing`, and names that fact. `sampling_rate` is not enough, since many sampled routers need it anyway.
+That holds for any scope, such as a sampler or a VRF. A first empty rate costs the open epochs that a wider rate has scaled.
+
+An empty rate does not replace a rate of the same scope that is still repeated, since other options may merely leave the field empty.
 
 ## Test
 
-`RouterSamplersTest.aPortWithoutASamplerDoesNotTakeItsDomainsRate`, marked as expected to fail.
+In `RouterSamplersTest`, `aPortWithoutASamplerDoesNotTakeItsDomainsRate` and `anEmptyRateThatComesLateCostsTheEpochsThatAreStillOpen`. `anEmptyRateCostsNothingAtAnotherPortOrInAnUnsampledDomain` and `anEmptyRateEndsAPortsOwnOnlyOnceThatIsNoLongerRepeated` have the healthy cases.
+
+## Cost
+
+A router that really exports an unsampled port in a sampled domain, and says so only by a 0, is `missing` until that port has a sampler. The outcome is cached for each kind of record.

@@ -1,6 +1,4 @@
-# I-4608. A template outlives a restart that only the boot time shows
-
-**Open.**
+# I-4608. A template outlived a restart that only the boot time showed
 
 ## How it showed
 
@@ -12,8 +10,14 @@ Found by a model that tested the input and had not written it, with scripted rou
 
 ## Fix
 
-Not tried. The boot may come after the new run's templates, so only the templates from before the last gap should end. `Templates` does not know their age.
+`StatedBoots` takes the boot of each set's first record, in flows or options, before the set counts. If that is over 2 s from all of the run's, and there has been a gap since the last, the templates and rates from before the latest gap end, and the open epochs are lost. The new run's own stay, though its boot comes after them. Another boot without a gap is a clock that was set.
+
+A first version judged after each message, when the gap is known exactly. It passed one misread record on, to an epoch that was lost anyway.
 
 ## Test
 
-`RouterSamplersTest.aTemplateEndsWhenItsExporterStatesALaterBoot`, marked as expected to fail.
+In `RouterSamplersTest`, `aTemplateEndsWhenItsExporterStatesALaterBoot`, and `onlyATemplateFromBeforeAGapEndsWithAnotherBoot` with three healthy cases.
+
+## Cost
+
+A comparison for each message and set, and a pass over the templates at a gap. A clock's step beside a lost datagram costs the templates until they are sent again. An epoch that is sealed before the new boot is first stated can still be misread: until then the bytes are those of a router that lost a datagram.

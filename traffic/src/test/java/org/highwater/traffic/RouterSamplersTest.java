@@ -342,20 +342,70 @@ class RouterSamplersTest extends ScriptedRouter {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 0", "10, 1000", "48, 0", "234, 0"})
+  void aPortWithoutASamplerDoesNotTakeItsDomainsRate(int scope, int promised) {
+    samplingRate = promised;
+    run(40, ms -> exportBesideAnEmptyRate(1_000, scope, 6));
+    assertMissing(EPOCH, "records_without_sampler");
+
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    run(40, ms -> exportBesideAnEmptyRate(1_000, scope, 6));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 5", "1, 6"})
+  void anEmptyRateCostsNothingAtAnotherPortOrInAnUnsampledDomain(int rate, int port) {
+    run(40, ms -> exportBesideAnEmptyRate(rate, INTERFACE, port));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50L * rate);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "I-4607: a port whose options give no rate has its domain's",
-      withExceptions = AssertionError.class)
-  void aPortWithoutASamplerDoesNotTakeItsDomainsRate() {
+  void anEmptyRateThatComesLateCostsTheEpochsThatAreStillOpen() {
     run(
         40,
         ms -> {
-          export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
-          export(1, OPTIONS + 1, about(INTERFACE, 6).with(RATE, 0));
-          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 6));
+          if (ms == 26_050) {
+            export(1, OPTIONS + 1, about(INTERFACE, 6).with(RATE, 0));
+          }
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+          }
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, ms < 25_000 ? 6 : 5));
         });
 
-    assertThat(!collector.isComplete(EPOCH) || counted(EPOCH, VICTIM) == 50).isTrue();
+    assertMissing(EPOCH, "exporter_rate_changes");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 5000", "false, 50000"})
+  void anEmptyRateEndsAPortsOwnOnlyOnceThatIsNoLongerRepeated(boolean isRepeated, long packets) {
+    if (!isRepeated) {
+      facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    }
+    run(
+        120,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+            if (isRepeated || ms < 30_000) {
+              export(1, OPTIONS + 1, about(INTERFACE, 5).with(RATE, 100));
+            }
+            export(1, OPTIONS + 2, about(INTERFACE, 5).with(RATE, 0));
+          }
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 5), flow(OTHER, 1).with(INTERFACE, 7));
+        });
+
+    assertThat(counted(16, VICTIM)).isEqualTo(packets);
+    assertThat(collector.isComplete(8)).isEqualTo(isRepeated);
+  }
+
+  private void exportBesideAnEmptyRate(int domainsRate, int scope, int ofRecord) {
+    export(1, OPTIONS, about(DOMAIN, 1).with(RATE, domainsRate));
+    export(1, OPTIONS + 1, about(scope, 6).with(RATE, 0));
+    export(1, FLOWS, flow(VICTIM, 1).with(scope, ofRecord));
   }
 
   @Test
@@ -409,9 +459,13 @@ class RouterSamplersTest extends ScriptedRouter {
           }
           Fields swapped = new Fields().with(12, VICTIM).with(8, "198.51.100.1").with(4, 17);
           swapped.with(2, 1).with(1, 100).from(ms, ms).with(160, newBootMs);
-          ByteBuffer message = ByteBuffer.wrap(withoutTemplate(datagram(1, FLOWS, swapped)));
-          send(ms, message.putInt(8, message.getInt(8) + leap).array());
+          sendRenumbered(ms, withoutTemplate(datagram(1, FLOWS, swapped)), leap);
         });
+  }
+
+  private void sendRenumbered(long ms, byte[] datagram, int leap) {
+    ByteBuffer message = ByteBuffer.wrap(datagram);
+    send(ms, message.putInt(8, message.getInt(8) + leap).array());
   }
 
   @Test
@@ -423,12 +477,39 @@ class RouterSamplersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-4608: a template outlives a restart that only the boot time shows",
-      withExceptions = AssertionError.class)
   void aTemplateEndsWhenItsExporterStatesALaterBoot() {
     restartWithHigherNumbers(1_000, 9_000);
 
     assertThat(given).allMatch(row -> row.dst().equals(VICTIM));
+    assertThat(collector.isComplete(EPOCH)).isFalse();
+  }
+
+  /**
+   * Templates come at the start, and perhaps at 10 s. The boot is in options, and changes at 12 s.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1000, 9000, false, false",
+    "1000, 9000, true, true",
+    "0, 9000, false, true",
+    "1000, 900, false, true"
+  })
+  void onlyATemplateFromBeforeAGapEndsWithAnotherBoot(
+      int leap, long bootMs, boolean isSentAgain, boolean counts) {
+    samplingRate = 1;
+    run(
+        60,
+        ms -> {
+          byte[] flows = datagram(1, FLOWS, flow(VICTIM, 1));
+          boolean defines = ms == 50 || (isSentAgain && ms == 10_050);
+          int added = ms < 10_000 ? 0 : leap;
+          sendRenumbered(ms, defines ? flows : withoutTemplate(flows), added);
+          if (ms % 6_000 == 50) {
+            Fields boot = about(143, 1).with(160, ms < 10_000 ? 1 : bootMs);
+            sendRenumbered(ms, datagram(1, OPTIONS, boot), added);
+          }
+        });
+
+    assertThat(collector.isComplete(8)).isEqualTo(counts);
   }
 }

@@ -15,6 +15,7 @@ final class FlowSequence {
   private static final int ALL_WAYS = 0b11111;
 
   private static final int STANDARD_WAYS = 0b0011;
+  private static final int OWN_RECORD_WAYS = 0b1100;
 
   /** No message holds so many. */
   private static final int MOST_RECORDS = 65_536;
@@ -89,6 +90,26 @@ final class FlowSequence {
     return restarted;
   }
 
+  /**
+   * Before a message is read: whether records may be missing ahead of it. Where an exporter counts
+   * a message's own records, only a step that no message could fill shows that.
+   */
+  boolean maySkip(int sequence, int messageBytes) {
+    int step = sequence - last;
+    if (!known || forgotten) {
+      return forgotten;
+    } else if ((believedWays() & OWN_RECORD_WAYS) != 0) {
+      return step < 0 || step > messageBytes;
+    }
+    return step != lastFlows
+        && step != lastFlows + lastOptions
+        && step != lastFlows + lastOptions + lastTemplates;
+  }
+
+  private int believedWays() {
+    return (ways & expectedWays) != 0 ? ways & expectedWays : ways;
+  }
+
   boolean followsRecords(int sequence, int flows, int options, int templates) {
     int step = sequence - last;
     int agreeing =
@@ -99,8 +120,7 @@ final class FlowSequence {
             | (step == lastFlows + lastOptions + lastTemplates ? 16 : 0);
     boolean follows = !forgotten;
     if (known && !forgotten) {
-      int believed = (ways & expectedWays) != 0 ? ways & expectedWays : ways;
-      follows = (believed & agreeing) != 0;
+      follows = (believedWays() & agreeing) != 0;
       // A gap shows that a way may have been ruled out by an earlier, unseen one.
       ways = (ways & agreeing) != 0 ? ways & agreeing : ALL_WAYS;
     }

@@ -44,6 +44,7 @@ final class FlowStream implements ExportStream {
   final FlowClock clock = new FlowClock();
   final RecordBatch one;
   final SeenTotals totals = new SeenTotals();
+
   final boolean isOnThisHost;
   RouterFacts facts = new RouterFacts();
   boolean carriedFlows;
@@ -58,8 +59,12 @@ final class FlowStream implements ExportStream {
   private final Int2ObjectOpenHashMap<FlowReader> readers = new Int2ObjectOpenHashMap<>();
   private final StatedTimeouts timeouts = new StatedTimeouts();
   private final FlowSequence sequence = new FlowSequence();
+  private final StatedBoots boots = new StatedBoots();
   private final long domain;
   private boolean templatesChanged;
+
+  /** When the datagram after the latest gap arrived. */
+  private long gapMs;
 
   private byte[] preamble = NO_PREAMBLE;
 
@@ -214,6 +219,11 @@ final class FlowStream implements ExportStream {
       forgetEarlierRun();
       clock.forgetBoot();
     }
+    if (sequence.maySkip(i32(datagram, 8), length)) {
+      boots.noteGap();
+      templates.noteGap();
+      gapMs = sink.earliestArrivalMs();
+    }
     readSets(false, datagram, IpfixDecoder.MESSAGE_HEADER, length, sink);
     if (!counted) {
       sequence.forget();
@@ -230,11 +240,23 @@ final class FlowStream implements ExportStream {
     }
   }
 
+  /** Takes the boot that a set's first record states, before any of its records counts. */
+  private void checkBoot(DataRecord set, ExportSink sink) {
+    if (set.next() && boots.showRestart(set.value(Element.BOOT_MS))) {
+      templates.forgetBeforeGap();
+      templatesChanged = true;
+      rates.forgetBefore(gapMs);
+      // The records since the gap may have been read by the earlier run's templates and rates.
+      sink.lose(Counter.SEQUENCE_GAPS);
+    }
+  }
+
   /** A new run may give a template's number another layout, and a sampler's another rate. */
   private void forgetEarlierRun() {
     templates.clear();
     templatesChanged = true;
     rates.forget();
+    boots.forget();
   }
 
   private void readSets(boolean netflow, byte[] datagram, int start, int end, ExportSink sink) {
@@ -282,6 +304,10 @@ final class FlowStream implements ExportStream {
 
   private void readRecords(int templateId, byte[] bytes, int start, int end, ExportSink sink) {
     Template template = templates.get(templateId);
+    if (template != null && template.has(Element.BOOT_MS)) {
+      checkBoot(new DataRecord(template, bytes, start, end), sink);
+      template = templates.get(templateId);
+    }
     if (template == null) {
       counted = false;
       sink.lose(Counter.SETS_WITHOUT_TEMPLATE);
@@ -339,6 +365,7 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.EXPORTER_DECLARED_LOSSES);
     }
     clock.learn(data);
+
     timeouts.learn(data, sink.latestArrivalMs());
     if (data.template().describesProbeRun()) {
       isSoftflowd = true;

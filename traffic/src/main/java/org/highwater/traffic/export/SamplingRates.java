@@ -35,6 +35,9 @@ import org.highwater.traffic.ipfix.Templates;
  *       is provisional, until options that cover the record agree with it.
  * </ol>
  *
+ * <p>Options with an empty rate may mean that their scope is unsampled, or that it inherits. It has
+ * a wider scope's rate only if the operator says that all monitors sample.
+ *
  * <p>Statements that disagree give no rate. A router announces a new rate only with its next
  * options, so a rate is known only up to when it was last stated. See journal/scopes-of-rates.md.
  */
@@ -67,9 +70,13 @@ final class SamplingRates {
   }
 
   /** What the options say of one kind of record. Without grounds, its rate is unstated. */
-  private record Finding(int rate, List<Statement> grounds, boolean isSure) {}
+  private record Finding(
+      int rate, List<Statement> grounds, boolean isSure, boolean mayBeUnsampled) {}
 
   private final Map<RateScope, Statement> statements = new HashMap<>();
+
+  /** The scopes whose options have a place for a rate, and none in it, with their last times. */
+  private final Map<RateScope, Long> emptyScopes = new HashMap<>();
 
   /** Those that this stream's records have been scaled by, other streams' too. */
   private final Set<Statement> used = new HashSet<>();
@@ -124,8 +131,14 @@ final class SamplingRates {
 
   /** The exporter has restarted, so nothing that it has stated holds. */
   void forget() {
-    statements.clear();
-    leftRateEmpty = false;
+    forgetBefore(Long.MAX_VALUE);
+  }
+
+  /** The same, if what has arrived since that time is of the new run. */
+  void forgetBefore(long arrivalMs) {
+    statements.values().removeIf(each -> each.statedMs < arrivalMs);
+    emptyScopes.values().removeIf(statedMs -> statedMs < arrivalMs);
+    leftRateEmpty = !emptyScopes.isEmpty();
     router.rateChanges++;
   }
 
@@ -133,7 +146,10 @@ final class SamplingRates {
   int learn(DataRecord options, ExportSink sink) {
     int rate = StatedRate.in(options, sink.promisedRate());
     if (rate == UNSTATED_RATE) {
-      leftRateEmpty |= StatedRate.hasPlaceIn(options.template());
+      if (StatedRate.hasPlaceIn(options.template())) {
+        leftRateEmpty = true;
+        putEmpty(RateScope.of(options), sink);
+      }
       return rate;
     }
     boolean isFixed = options.template().describesProbeRun();
@@ -199,19 +215,49 @@ final class SamplingRates {
     if (!isNew && nowMs - statement.statedMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {
       statement.intervalMs = nowMs - statement.statedMs;
     }
-    router.rateChanges += statement.rate != next || statement.hasLapsed ? 1 : 0;
+    boolean wasEmpty = emptyScopes.remove(scope) != null;
+    router.rateChanges += statement.rate != next || statement.hasLapsed || wasEmpty ? 1 : 0;
     statement.rate = next;
     statement.statedMs = nowMs;
     statement.hasLapsed = false;
     checkLapses(nowMs);
   }
 
+  private void putEmpty(RateScope stated, ExportSink sink) {
+    Statement rated = statements.get(stated);
+    if (rated != null && !rated.hasLapsed) {
+      // Other options about the same scope may be the ones that have its rate.
+      return;
+    }
+    router.rateChanges += statements.remove(stated) == null ? 0 : 1;
+    boolean fits = emptyScopes.size() < MAX_SCOPES || emptyScopes.containsKey(stated);
+    RateScope scope = fits ? stated : RateScope.OVERFLOW;
+    boolean isNew = emptyScopes.put(scope, sink.earliestArrivalMs()) == null;
+    if (router.statesRates && router.rates().stream().noneMatch(each -> each.domain == domain)) {
+      router.statedRates(domain, this);
+    }
+    if (isNew) {
+      router.rateChanges++;
+      router.namesOfRates.addAll(scope.names().keySet());
+      usedWhere(scope)
+          .filter(each -> each.rate > 1 && mayOverride(scope, each.scope))
+          .findAny()
+          .filter(_ -> !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE))
+          .ifPresent(each -> sink.rateChanged(each.rate, each.statedMs, 1));
+    }
+  }
+
+  /** The statements that may have scaled records of this scope. */
+  private Stream<Statement> usedWhere(RateScope scope) {
+    boolean reachesOthers = !carriesTraffic || (scope.domain() != 0 && scope.domain() != domain);
+    return Stream.concat(used.stream(), reachesOthers ? allStatements() : Stream.empty())
+        .filter(each -> each.usedMs != Long.MIN_VALUE && !scope.excludes(each.scope.names()));
+  }
+
   /** Until now the records of a new scope have had some other statement's rate, or the setting. */
   private void contradictEarlierRates(RateScope scope, int rate, ExportSink sink) {
-    boolean reachesOthers = !carriesTraffic || (scope.domain() != 0 && scope.domain() != domain);
-    Stream.concat(used.stream(), reachesOthers ? allStatements() : Stream.empty())
-        .filter(each -> each.usedMs != Long.MIN_VALUE && each.rate != rate)
-        .filter(each -> !scope.excludes(each.scope.names()))
+    usedWhere(scope)
+        .filter(each -> each.rate != rate)
         .findAny()
         .ifPresent(each -> sink.rateChanged(each.rate, each.statedMs, rate));
     if (router.usedUnstatedRate) {
@@ -341,10 +387,12 @@ final class SamplingRates {
       }
       use(found, sink.latestArrivalMs());
       // softflowd has one monitor. A configured rate says that all monitors have it.
-      if (!found.isSure()
-          && found.rate() > 0
-          && found.rate() != sink.promisedRate()
-          && !data.template().isSoftflowds()
+      boolean mayBeAnothers =
+          !found.isSure()
+              && found.rate() > 0
+              && found.rate() != sink.promisedRate()
+              && !data.template().isSoftflowds();
+      if ((mayBeAnothers || found.mayBeUnsampled())
           && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
         sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
       }
@@ -408,13 +456,17 @@ final class SamplingRates {
             && sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE);
     return isShared
         ? new Finding(
-            promised, statements.values().stream().filter(each -> !each.hasLapsed).toList(), false)
+            promised,
+            statements.values().stream().filter(each -> !each.hasLapsed).toList(),
+            false,
+            false)
         : found;
   }
 
   private Finding weighStatements(Map<Element, Long> names) {
     List<Statement> sure = new ArrayList<>();
     List<Statement> possible = new ArrayList<>();
+    List<RateScope> empty = new ArrayList<>();
     // A table of samplers that is announced will override any wider statement.
     boolean isInTable = announcesSamplers && names.getOrDefault(RateScope.SAMPLER, 0L) != 0;
     for (SamplingRates owner : allStreams().toList()) {
@@ -434,6 +486,13 @@ final class SamplingRates {
           possible.add(each);
         }
       }
+      for (RateScope scope : owner.emptyScopes.keySet()) {
+        boolean lacksSampler = scope.namesSampler() && !names.containsKey(RateScope.SAMPLER);
+        if (scope.covers(names, domain, owner.domain, isLent, mayLend) != Cover.NEVER
+            && !(lacksSampler && isSetApart)) {
+          empty.add(scope);
+        }
+      }
     }
     List<Statement> grounds = new ArrayList<>(sure);
     grounds.removeIf(
@@ -444,7 +503,17 @@ final class SamplingRates {
     grounds.addAll(possible);
     int rate = grounds.isEmpty() ? UNSTATED_RATE : grounds.getFirst().rate;
     boolean agree = grounds.stream().allMatch(each -> each.rate == rate);
-    return new Finding(agree ? rate : UNUSABLE_RATE, grounds, !sure.isEmpty());
+    boolean mayBeUnsampled =
+        rate > 1
+            && empty.stream()
+                .anyMatch(
+                    scope -> grounds.stream().allMatch(each -> mayOverride(scope, each.scope)));
+    return new Finding(agree ? rate : UNUSABLE_RATE, grounds, !sure.isEmpty(), mayBeUnsampled);
+  }
+
+  /** A scope that is not understood may be any part of a whole stream. */
+  private static boolean mayOverride(RateScope empty, RateScope rated) {
+    return empty.isNarrowerThan(rated) || (empty.unreadHash() != 0 && rated.names().isEmpty());
   }
 
   /** See {@link ExportStream#hasUnconfirmedRate}. */
@@ -461,7 +530,8 @@ final class SamplingRates {
         all.hasNext(); ) {
       Map.Entry<Map<Element, Long>, Long> each = all.next();
       Finding found = find(each.getKey(), sink);
-      if (found.rate() != sink.promisedRate()) {
+      if (found.rate() != sink.promisedRate()
+          || (found.mayBeUnsampled() && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE))) {
         return true;
       }
       use(found, each.getValue());

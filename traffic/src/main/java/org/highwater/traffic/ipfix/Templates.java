@@ -34,6 +34,9 @@ public final class Templates {
   /** Saves the lookup in the map, which a trace with short sets would make every few records. */
   private final Template[] recent = new Template[16];
 
+  /** The numbers that were last defined before the latest gap. */
+  private final BitSet beforeGap = new BitSet();
+
   private int domain;
   private int weight;
 
@@ -72,6 +75,17 @@ public final class Templates {
   /** Whether any in force, of whichever domain, passes the test. */
   public boolean any(Predicate<Template> test) {
     return byDomainAndId.values().stream().anyMatch(test);
+  }
+
+  /** For a listener, which has one domain's templates here: messages may have been lost. */
+  public void noteGap() {
+    byDomainAndId.values().forEach(each -> beforeGap.set(each.id));
+  }
+
+  /** Keeps only those that have been defined since the latest gap. */
+  public void forgetBeforeGap() {
+    beforeGap.stream().forEach(this::remove);
+    beforeGap.clear();
   }
 
   public void clear() {
@@ -135,6 +149,7 @@ public final class Templates {
     // Whatever happens next, the old layout no longer describes this id's records.
     remove(id);
     withdrawn.clear(id);
+    beforeGap.clear(id);
     if (start + 4 * fields > end) {
       throw new MalformedInputException(start, "template " + id + " is longer than its set");
     }
