@@ -70,7 +70,7 @@ public final class Capture implements AutoCloseable {
   private final List<Card> cards;
   private final Frame frame = new Frame();
   private final Segmenter segmenter = new Segmenter();
-  private final ReceiveFence fence = new ReceiveFence(NativeSocket::awaitGracePeriod);
+  private final ReceiveFence fence = ReceiveFence.ofLinux();
 
   /** The last look that was accounted for, and those that the watermark has not passed. */
   private final Deque<Look> looks = new ArrayDeque<>();

@@ -107,12 +107,10 @@ final class NativeSocket implements AutoCloseable {
   private MemorySegment mapped = MemorySegment.NULL;
   private boolean closed;
 
-  /**
-   * Waits for a grace period of RCU, by membarrier(2). A kernel with nohz_full refuses, and then
-   * this returns at once.
-   */
-  static void awaitGracePeriod() {
-    SYSCALL.invoke(newErrno(), SYS_MEMBARRIER, MEMBARRIER_CMD_GLOBAL, MemorySegment.NULL, 0L);
+  /** Waits for a grace period of RCU, by membarrier(2). False if refused, as with nohz_full. */
+  static boolean awaitBarrier() {
+    return SYSCALL.invoke(newErrno(), SYS_MEMBARRIER, MEMBARRIER_CMD_GLOBAL, MemorySegment.NULL, 0L)
+        == 0;
   }
 
   NativeSocket(int family) throws IOException {
