@@ -1,7 +1,5 @@
 # R-942. Restarted coordinators forgot that two processes had run as one switch
 
-**Partly fixed;** [the rest is open](../../README.md#known-issues). The switch remembers, and tells them.
-
 ## How it showed
 
 A tester had seen a switch lose three epochs after a second process ran under its id, and had kept no record. Sixteen simulated cases looked for that, with overlaps of 2 to 23 s, either process ending, and all coordinators restarting in five.
@@ -25,9 +23,11 @@ Reading found one way to a real loss, too. Each new connection sent the held sea
 
 ## Cost
 
-`SwitchStatus` and `Downstream` each have a new field. The switch remembers only the last other process. After the second process ends, the switch's reports still wait for 30 s, and each restart of a coordinator in that time can begin the wait again.
+`SwitchStatus` and `Downstream` each have a new field. After the second process ends, the switch's reports still wait for 30 s, and each restart of a coordinator in that time can begin the wait again.
 
-## What is left
+## Several other processes
 
-Two other processes in turn, and then a restart of all coordinators that loses their saved reports, have the switch counted in the first one's epochs. `OutagesTest.twoOtherProcessesInTurnCostTheirSwitchTheEpochsOfBothThoughAllSavedReportsAreLost` is marked as expected to fail.
-With the saved reports intact, six simulated cases left out exactly the right epochs, probably since a seal that was left out is saved as such.
+At first the switch remembered only the last other process. Two in turn, and then a restart of all coordinators that lost their saved reports, had it counted in the first one's epochs. A coordinator had the same mistake with no restart: it kept four incarnations, so a duplicate that kept crashing pushed its own first runs out while their epochs were still held.
+
+Both now keep up to 32 others, and a coordinator tells of all. It still keeps only four of a switch that merely restarts. `OutagesTest.twoOtherProcessesInTurnCostTheirSwitchTheEpochsOfBothThoughAllSavedReportsAreLost` and `IncarnationsTest.aDuplicateThatKeepsCrashingCostsEveryEpochInWhichItRan` show it.
+Each costs about 50 bytes in a connection's first status, and in a message to the switch while a duplicate runs. Beyond 32 the oldest is forgotten.

@@ -728,7 +728,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     finishedBelowEpoch = news.getWindowStart() > 0 ? news.getWindowStart() : finishedBelowEpoch;
     plan.hear(news);
     clusterClock.hear(news);
-    if (handover != null && (news.getHasRival() || news.hasRival())) {
+    if (handover != null && (news.getHasRival() || news.getRivalsCount() > 0)) {
       handover.doubt(incarnation, Math.max(epoch, Epochs.at(clock.unixMs())));
     }
     if (news.hasReceipt()) {

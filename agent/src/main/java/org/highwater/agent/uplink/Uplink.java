@@ -16,7 +16,6 @@ import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.Downstream;
-import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
@@ -126,10 +125,7 @@ public final class Uplink implements Connection.Listener {
   /** Every holder is told, since one may be the home of the router's other collector. */
   private long incompleteEpoch;
 
-  /** The other process of this switch that was heard last, and when that was. */
-  private @Nullable HeardIncarnation rival;
-
-  private long rivalHeardMs;
+  private final Rivals rivals = new Rivals();
 
   public Uplink(
       int id,
@@ -546,10 +542,7 @@ public final class Uplink implements Connection.Listener {
       owner.receipts().forEach(held -> draft.addReceipts(ReceiptCodec.write(held)));
     }
     if (!route.heard) {
-      draft.setRunningMs(now - beganMs).setHasRival(hasRival);
-      if (rival != null) {
-        draft.setRival(rival.toBuilder().setAgoMs(now - rivalHeardMs));
-      }
+      draft.setRunningMs(now - beganMs).setHasRival(hasRival).addAllRivals(rivals.describe(now));
     }
     if (!route.toldSites.equals(routes.sites())) {
       draft.addAllSites(routes.sites());
@@ -621,11 +614,7 @@ public final class Uplink implements Connection.Listener {
     Downstream downstream = heeded(route, said, now);
     route.hear(downstream, now);
     hasRival = downstream.getHasRival() || (hasRival && route != home);
-    long heardMs = now - downstream.getRival().getAgoMs();
-    if (downstream.hasRival() && (rival == null || heardMs > rivalHeardMs)) {
-      rival = downstream.getRival();
-      rivalHeardMs = heardMs;
-    }
+    rivals.hear(downstream.getRivalsList(), now);
     routes.forEach(each -> each.serving &= !downstream.getExcludedList().contains(each.address));
     if (route == home) {
       sender.hear(home, downstream, now);
@@ -684,7 +673,7 @@ public final class Uplink implements Connection.Listener {
     beganMs = clock.monotonicMs();
     hasRival = false;
     incompleteEpoch = 0;
-    rival = null;
+    rivals.clear();
     buffer.clear();
     sender = new Sender(clock, pacer, buffer);
     sender.follow(budget.schedule());

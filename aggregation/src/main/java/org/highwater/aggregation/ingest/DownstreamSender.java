@@ -252,10 +252,8 @@ final class DownstreamSender {
     session.toldExcluded = mesh.excludedAddresses();
     news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());
     news.setHasRoom(mesh.hasRoomForSwitches()).setHasRival(session.hasRival);
-    if (session.untoldRival != null) {
-      news.setRival(session.untoldRival);
-      session.untoldRival = null;
-    }
+    news.addAllRivals(session.untoldRivals);
+    session.untoldRivals = List.of();
     news.setStoring(!session.toldServing && isStoring(session));
     news.setCatchingUp(news.getStoring() && !unjudged.areJudged());
     news.setServing(session.toldServing).setAcknowledged(session.framesReceived);

@@ -15,7 +15,6 @@ import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.Predecessor;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
-import org.jspecify.annotations.Nullable;
 
 /**
  * When each switch's last few incarnations ran, as far as this coordinator has heard. If two ran in
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
  * so it is taken for dead once it has been silent for as long as a late report is awaited. A switch
- * is told when its rival ran, and says so again to a coordinator that has restarted.
+ * is told when its rivals ran, and says so again to a coordinator that has restarted.
  *
  * <p>A router's standby collector runs beside its first one by design, so each has a <em>slot</em>
  * of its own, and only the incarnations of one slot can be rivals.
@@ -39,6 +38,12 @@ final class Incarnations {
 
   /** Of each switch. Those that were heard last are kept, so two that run are always among them. */
   private static final int KEPT = 4;
+
+  /**
+   * Of a switch whose incarnations have overlapped, as when a duplicate keeps crashing. One that
+   * restarts every 3 s is remembered for longer than a report is awaited.
+   */
+  private static final int KEPT_OF_RIVALS = 33;
 
   /** About 10 kB. */
   private static final int NEWS_AT_ONCE = 150;
@@ -209,9 +214,15 @@ final class Incarnations {
     }
     runs.add(run);
     runs.sort(Comparator.comparingLong(each -> each.lastHeardMs));
-    if (runs.size() > KEPT) {
+    while (runs.size() > KEPT_OF_RIVALS || (runs.size() > KEPT && !overlapsAnother(runs))) {
       runs.removeFirst();
     }
+  }
+
+  /** Whether the one that was heard least recently ran beside any other. */
+  private static boolean overlapsAnother(List<Run> runs) {
+    long heardMs = runs.getFirst().lastHeardMs;
+    return runs.stream().skip(1).anyMatch(other -> other.beganMs < heardMs);
   }
 
   private Run take(List<Run> runs, Identity from, SwitchStatus status, long now) {
@@ -252,17 +263,20 @@ final class Incarnations {
     return false;
   }
 
-  /** The other incarnation that was heard last, if that was after this one began. */
-  @Nullable HeardIncarnation lastBeside(Identity from, long incarnation, long now) {
-    Run own = null;
-    Run other = null;
-    for (Run run : bySlot.getOrDefault(slotOf(from), List.of())) {
-      own = run.incarnation == incarnation ? run : own;
-      other = run.incarnation == incarnation ? other : run;
+  /** The other incarnations that were heard after this one began. */
+  List<HeardIncarnation> beside(Identity from, long incarnation, long now) {
+    List<Run> runs = bySlot.getOrDefault(slotOf(from), List.of());
+    long beganMs = Long.MAX_VALUE;
+    for (Run run : runs) {
+      beganMs = run.incarnation == incarnation ? run.beganMs : beganMs;
     }
-    return own != null && other != null && other.lastHeardMs > own.beganMs
-        ? other.describe(now)
-        : null;
+    List<HeardIncarnation> others = new ArrayList<>(0);
+    for (Run run : runs) {
+      if (run.incarnation != incarnation && run.lastHeardMs > beganMs) {
+        others.add(run.describe(now));
+      }
+    }
+    return others;
   }
 
   /** Takes a switch's word for an incarnation that this coordinator has never heard of. */

@@ -850,19 +850,23 @@ public final class Ingest implements Connection.Listener {
   }
 
   private void noteRivals(SwitchSession session, SwitchStatus status) {
-    if (status.hasRival()) {
+    for (HeardIncarnation told : status.getRivalsList()) {
       // A switch speaks only of its own id, whatever name the message has.
-      Identity rival = identityOf(session.identity.name(), status.getRival());
+      Identity rival = identityOf(session.identity.name(), told);
       if (reasonToRefuse(rival) == null) {
-        incarnations.remind(rival, status.getRival(), session.heardMs);
+        incarnations.remind(rival, told, session.heardMs);
       }
     }
     session.hasRival = incarnations.hasRival(session.identity, status.getIncarnation());
-    HeardIncarnation rival =
-        incarnations.lastBeside(session.identity, status.getIncarnation(), session.heardMs);
-    if (rival != null && rival.getStatus().getUnixMs() != session.rivalSpokeUnixMs) {
-      session.rivalSpokeUnixMs = rival.getStatus().getUnixMs();
-      session.untoldRival = rival;
+    List<HeardIncarnation> rivals =
+        incarnations.beside(session.identity, status.getIncarnation(), session.heardMs);
+    long spokeSumMs = 0;
+    for (HeardIncarnation rival : rivals) {
+      spokeSumMs += rival.getStatus().getUnixMs();
+    }
+    if (spokeSumMs != session.rivalsSpokeSumMs) {
+      session.rivalsSpokeSumMs = spokeSumMs;
+      session.untoldRivals = rivals;
     }
   }
 

@@ -91,11 +91,11 @@ final class SwitchSession {
   /** As of its last status. */
   boolean hasRival;
 
-  /** Another process that has run beside this one, until the switch has been told of it. */
-  @Nullable HeardIncarnation untoldRival;
+  /** The other processes that have run beside this one, until the switch has been told of them. */
+  List<HeardIncarnation> untoldRivals = List.of();
 
-  /** When that process last spoke, by its own clock. */
-  long rivalSpokeUnixMs;
+  /** The sum of the times at which those last spoke, which changes with any news of them. */
+  long rivalsSpokeSumMs;
 
   /** The measurements of the last tuning that it was sent as a difference. */
   ByteString toldVolumes = ByteString.EMPTY;

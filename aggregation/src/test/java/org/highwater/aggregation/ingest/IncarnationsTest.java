@@ -55,6 +55,18 @@ class IncarnationsTest {
     assertThat(incarnations.hadAnother(SWITCH, SUCCESSOR, 12, 0)).isTrue();
   }
 
+  @Test
+  void aDuplicateThatKeepsCrashingCostsEveryEpochInWhichItRan() {
+    for (int run = 0; run < 20; run++) {
+      hear(DUPLICATE + run, 10 + 2L * run, 11 + 2L * run);
+      hear(FIRST, 0, 12 + 2L * run);
+    }
+
+    assertThat(incarnations.beside(SWITCH, FIRST, 0)).hasSize(20);
+    assertThat(incarnations.hadAnother(SWITCH, FIRST, 10, 0)).isTrue();
+    assertThat(incarnations.hadAnother(SWITCH, FIRST, 11, 0)).isFalse();
+  }
+
   private static Predecessor fromFirst(long firstEpoch, long lastEpoch) {
     return Predecessor.newBuilder()
         .setIncarnation(FIRST)

@@ -495,9 +495,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "R-942: a switch remembers only the last other process",
-      withExceptions = AssertionError.class)
   void twoOtherProcessesInTurnCostTheirSwitchTheEpochsOfBothThoughAllSavedReportsAreLost() {
     start(Scenario.STANDARD);
     submit("src_ip");
