@@ -1,6 +1,4 @@
-# K-302. A tiny delta is admitted, but not guaranteed
-
-**Open.** A `delta` under about 10⁻¹⁵ is admitted and stated in answers, though it cannot be guaranteed.
+# K-302. A tiny delta was admitted, but not guaranteed
 
 ## How it showed
 
@@ -8,12 +6,16 @@ Found by reasoning, by a model that [reviewed the proof](../runs/proof-reviews.m
 
 ## Cause
 
-[The proof](../../docs/accuracy.md#what-is-assumed) takes hashes to be random, but the pairs' secret has 64 bits. One bad secret is already likelier than 10⁻²⁰.
+[The proof](../../docs/accuracy.md#what-is-assumed) takes hashes to be random, but the pairs' secret has 64 bits. One bad secret is already likelier than 10⁻²⁰. A switch's coins for sums come from a seed of 64 bits too.
 
 ## Fix
 
-None has been tried. A 422 would keep the promise, and break programs that ask for such a delta today. A longer secret would change the wire, and only move the limit.
+Admission refuses a `delta` under 10⁻¹⁵ with a 422, for sums as well, in a submission or an edit. A longer secret would change the wire, and only move the limit.
 
 ## Test
 
-`TinyDeltaTest.aDeltaThatTheSecretCannotSupportIsRefused` is marked as expected to fail.
+`TinyDeltaTest.aDeltaThatTheSecretCannotSupportIsRefused`, and `anEditCannotLowerASumsDeltaSoFarEither`, which also admits exactly 10⁻¹⁵.
+
+## Cost
+
+A program that asks for less must change. A query that an earlier release admitted keeps its answers, and their nominal delta, until it is edited.

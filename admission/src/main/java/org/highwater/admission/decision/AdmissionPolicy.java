@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
@@ -46,6 +47,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
 public final class AdmissionPolicy {
+  /** This allows some 18,000 of the 2⁶⁴ secrets to fail. See docs/accuracy.md. */
+  private static final double LEAST_DELTA = 1e-15;
+
   /** Switches whose figures may be false, and the policy that takes them for true. */
   private record Doubt(DeviceSet switches, AdmissionPolicy ifTrue) {
     boolean concerns(Query query) {
@@ -219,6 +223,19 @@ public final class AdmissionPolicy {
   }
 
   private Verdict verdictOf(AdmissionCheck fit, Proposal proposal, Catalog catalog) {
+    if (proposal.query().delta() < LEAST_DELTA) {
+      String offer = "Ask for a delta of 1e-15 or more.";
+      return new Verdict.Refused(
+          fit.envelope,
+          fit.added.highest(),
+          fit.quotaCost(),
+          Budget.ACCURACY,
+          0,
+          0,
+          0,
+          "Switches sample by secrets of 64 bits, which cannot make an error so unlikely. " + offer,
+          new Offers(OptionalDouble.empty(), OptionalDouble.empty(), Optional.empty(), offer));
+    }
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
       Cost alone = fit.alone.highest();
