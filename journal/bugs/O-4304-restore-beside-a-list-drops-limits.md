@@ -6,9 +6,9 @@
 
 **Cause.** The new cluster's list replaces the backup's, as is meant. But the check that a list suits its queries ran only when a list or a query was saved, and a restore pairs them in a third way.
 
-**Fix.** The log refuses such a restore with a 409 that names the query, the list and the column. It uses the same `KeyThresholds.mismatch`, so a column in the wrong unit is refused too. The check is in the log, so no import can slip in after it. A kept list that suits but has lower limits is not priced again; that was only read, and not run.
+**Fix.** The log refuses such a restore with a 409 that names the query, the list and the column. It uses the same `KeyThresholds.mismatch`, so a column in the wrong unit is refused too. The check is in the log, so no import can slip in after it. A kept list that would lower a query's least threshold is refused too: the queries cannot be priced until they are restored, and an import after the restore prices it. More labels or other prefixes are still taken as they are, as is the new cluster's traffic.
 
-**Test.** `ListUploadsTest.aRestoreIsRefusedWhileAListWithoutItsLimitsWouldReplaceTheBackups`.
+**Test.** `ListUploadsTest.aRestoreIsRefusedWhileAListWithoutItsLimitsWouldReplaceTheBackups`, and `aRestoreIsRefusedWhileAListWouldLowerItsQueriesLimitsUnpriced`, where equal and higher limits pass.
 
 **Cost.** The backup's queries are parsed once more. It was not timed.
 

@@ -138,7 +138,7 @@ public final class BackupCommand {
       long awaited = reply.path("series").asLong();
       if (Files.exists(history.path())) {
         output.note("Restoring its series. If this stops, run 'backup restore-history'.");
-        HistoryFile.Restored restored = history.restore(client);
+        HistoryFile.Restored restored = history.restore(client, file);
         output.note("Restored " + restored.series() + " series.");
         awaited = restored.awaited();
       }
@@ -184,7 +184,7 @@ public final class BackupCommand {
             client.call(Request.post(HistoryFile.RESTORE, object().put("give_up", true))));
         return 0;
       }
-      HistoryFile.Restored restored = HistoryFile.beside(file).restore(client);
+      HistoryFile.Restored restored = HistoryFile.beside(file).restore(client, file);
       if (restored.awaited() > 0) {
         output.note("This file is not enough: " + stillAwaits(restored.awaited()) + ".");
       }

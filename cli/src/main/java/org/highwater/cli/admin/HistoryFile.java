@@ -3,6 +3,7 @@ package org.highwater.cli.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import org.highwater.cli.print.Figures;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
+import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.history.Resolution;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
@@ -105,8 +108,46 @@ record HistoryFile(Path path) {
     }
   }
 
-  /** Returns once every step is in a majority's files. It may be repeated after a failure. */
-  Restored restore(HighwaterClient client) throws IOException {
+  /**
+   * Every cluster gives out the same numbers, so a series is matched by when its query was
+   * submitted. A first page of 0.2.0 does not say that, and takes it from its backup.
+   */
+  static JsonNode namingItsQueries(JsonNode page, Path backup) throws IOException {
+    String data = page.path("data").asText();
+    if (page.path("series").asLong() == 0
+        || !Secrets.sha256(data).equals(page.path("sha256").asText())) {
+      return page;
+    }
+    HistoryPage.Builder first = HistoryPage.parseFrom(Base64.getDecoder().decode(data)).toBuilder();
+    if (first.getSeriesList().stream().anyMatch(series -> series.getSubmittedAtMs() != 0)) {
+      return page;
+    }
+    Map<Long, Long> timesMs;
+    try {
+      timesMs = BackupFile.submissionTimesMs(backup);
+    } catch (NoSuchFileException e) {
+      throw new CommandException(
+          ExitCodes.MALFORMED,
+          backup
+              + " is missing. It, or any backup with the same queries, must show whose series its history holds");
+    } catch (BackupFile.UnreadableException e) {
+      throw new CommandException(ExitCodes.MALFORMED, String.valueOf(e.getMessage()));
+    }
+    for (int i = 0; i < first.getSeriesCount(); i++) {
+      SavedSeries series = first.getSeries(i);
+      first.setSeries(
+          i, series.toBuilder().setSubmittedAtMs(timesMs.getOrDefault(series.getQuery(), 0L)));
+    }
+    String named = Base64.getEncoder().encodeToString(first.build().toByteArray());
+    return page.<ObjectNode>deepCopy().put("data", named).put("sha256", Secrets.sha256(named));
+  }
+
+  /**
+   * Returns once every step is in a majority's files. It may be repeated after a failure.
+   *
+   * @param backup the file that this one was saved with
+   */
+  Restored restore(HighwaterClient client, Path backup) throws IOException {
     long series = 0;
     long refused = 0;
     long awaited = 0;
@@ -115,7 +156,7 @@ record HistoryFile(Path path) {
     try (BufferedReader in = Files.newBufferedReader(path)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         JsonNode page = QueryJson.readTree(line.getBytes(UTF_8));
-        JsonNode reply = client.call(Request.post(RESTORE, page));
+        JsonNode reply = client.call(Request.post(RESTORE, namingItsQueries(page, backup)));
         series += reply.path("series").asLong();
         refused += reply.path("refused").asLong();
         awaited = reply.path("awaited").asLong();

@@ -14,7 +14,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
@@ -25,6 +27,7 @@ import org.highwater.state.machine.MembershipState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.SavedAlerts;
+import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +153,15 @@ public final class BackupFile {
           "has encrypted secrets: use \"highwater backup restore --dir\", or run \"highwater backup unlock\" on it first");
     }
     return backup;
+  }
+
+  /** By number, when each of that backup's queries was submitted. It needs no secret. */
+  public static Map<Long, Long> submissionTimesMs(Path file) throws IOException {
+    return read(file).getQueries().getQueriesList().stream()
+        .map(StoredQuery::load)
+        .collect(
+            Collectors.toMap(
+                StoredQuery::number, query -> query.first().receipt().getSubmittedAtMs()));
   }
 
   private static Backup read(Path file) throws IOException {

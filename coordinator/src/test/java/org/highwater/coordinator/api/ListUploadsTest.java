@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.core.list.ListLimits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Lists that come as spreadsheets, and what the API says of one before it is saved. */
 class ListUploadsTest extends TwoNodes {
@@ -124,6 +126,26 @@ class ListUploadsTest extends TwoNodes {
       fresh.send(ADMIN, "DELETE", list, null);
       assertThat(fresh.send(ADMIN, "POST", "/v1/restore", backup).number("queries")).isOne();
       assertThat(fresh.get(list).json().path("column_names").toString()).contains("limit");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1 kbps, 409", "9 Gbps, 200", "20 Gbps, 200"})
+  void aRestoreIsRefusedWhileAListWouldLowerItsQueriesLimitsUnpriced(String limit, int status)
+      throws IOException {
+    String list = "/v1/lists/customers";
+    String content =
+        "{\"entries\": {\"10.0.0.0/8\": \"acme\"}, \"columns\": {\"limit\": {\"acme\": \"9 Gbps\"}}}";
+    String query =
+        "SELECT dst_ip@customers HAVING bytes > dst_ip@customers.limit ELSE 10 Gbps WITHIN 20%";
+    a.send(ADMIN, "PUT", list, content);
+    a.send(ADMIN, "POST", "/v1/queries", "{\"text\": \"" + query + "\"}");
+    String backup = a.get("/v1/backup").raw().body();
+
+    try (Node fresh = new Node(directory.resolve("fresh"), "a", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.send(ADMIN, "PUT", list, content.replace("9 Gbps", limit));
+
+      assertThat(fresh.send(ADMIN, "POST", "/v1/restore", backup).status()).isEqualTo(status);
     }
   }
 }

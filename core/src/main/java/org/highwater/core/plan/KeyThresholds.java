@@ -133,6 +133,16 @@ public final class KeyThresholds {
     return Math.max(limit, query.threshold().atLeast());
   }
 
+  /** The least threshold that any key has by this content of the list, which decides the price. */
+  public static double leastIn(PrefixList list, Query query) {
+    double least =
+        list.leastValues(requireNonNull(query.threshold().byLabel()).column()).stream()
+            .filter(value -> value.suits(query.measure().kind()))
+            .mapToDouble(value -> value.thresholdOf(query))
+            .reduce(query.threshold().stated(), Math::min);
+    return Math.max(least, query.threshold().atLeast());
+  }
+
   /**
    * Why this content of the list that the query's threshold names cannot serve it; empty if it can.
    */

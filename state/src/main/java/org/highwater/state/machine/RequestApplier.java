@@ -5,14 +5,17 @@ import static java.util.Objects.requireNonNull;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ListLimits;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.QueryRequest;
@@ -457,7 +460,7 @@ final class RequestApplier {
         parts.queries.requireUnused();
         Backup backup = parts.restoreParts.complete(command.getRestore());
         if (checksRules(command)) {
-          requireOwnListsToSuit(backup);
+          requireOwnListsToSuit(backup, firstEpoch(command));
         }
         restore(backup, command);
         if (command.getCaller().getRules() >= 8) {
@@ -638,8 +641,14 @@ final class RequestApplier {
     parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
   }
 
-  /** This cluster's lists take the place of the backup's, so its queries must find their limits. */
-  private void requireOwnListsToSuit(Backup backup) {
+  /**
+   * This cluster's lists take the place of the backup's, so its queries must find their limits
+   * there. A lower limit than they were priced at must wait until they are restored, and can be
+   * priced.
+   */
+  private void requireOwnListsToSuit(Backup backup, long firstEpoch) {
+    PrefixListState priced =
+        PrefixListState.restored(backup.getQueries().getListsList(), firstEpoch);
     for (SavedQuery saved : backup.getQueries().getQueriesList()) {
       StoredQuery stored = StoredQuery.load(saved);
       Query query = stored.newest().query();
@@ -648,14 +657,27 @@ final class RequestApplier {
               .filter(_ -> stored.isStanding())
               .flatMap(column -> parts.queries.lists().find(column.list()))
               .map(own -> own.version().content())
-              .flatMap(content -> KeyThresholds.mismatch(query, content));
+              .flatMap(
+                  content ->
+                      KeyThresholds.mismatch(query, content)
+                          .or(() -> unpricedLimit(query, content, priced)));
       if (mismatch.isPresent()) {
         throw new CommandRejectedException(
             Code.CONFLICT,
-            "a list of this cluster would replace the backup's, and break %s: %s. Remove that list, and restore again"
+            "a list of this cluster would replace the backup's, and break %s: %s. Remove that list, restore again, and then import it"
                 .formatted(QueryIds.of(stored.number()), mismatch.get()));
       }
     }
+  }
+
+  private static Optional<String> unpricedLimit(
+      Query query, PrefixList own, PrefixListState priced) {
+    ListColumn column = Objects.requireNonNull(query.threshold().byLabel());
+    return priced
+        .find(column.list())
+        .map(list -> list.version().content())
+        .filter(list -> KeyThresholds.leastIn(own, query) < KeyThresholds.leastIn(list, query))
+        .map(_ -> column + " has a lower limit than the query was admitted with");
   }
 
   /** Whatever this cluster has acknowledged is newer than the backup, and stays. */
