@@ -37,7 +37,7 @@ A tighter bound on the largest host would not help, since an even carpet's keys 
 So neighbouring keys pass together: what they drop must pass the threshold without one unlisted host. To keep a host's prefix from borrowing a carpet's traffic, neighbours differ by at most one in length, and fill at least half of each prefix on the way up.
 Exact tiling would be simpler, but at the margin only half of a carpet's keys are listed. A range's longest prefixes are not cut up, and are judged one by one.
 
-What remains: a prefix that passes the threshold with one unlisted host and its neighbours, and lies right beside a carpet that is as dense, is taken for a part of it. The range's answer cannot tell the two apart. [A tester showed](runs/breaking-wide-routes.md) that this reaches further, and two of its cases are fixed.
+At first a prefix that passed the threshold with one unlisted host and its neighbours, near a carpet, was taken for a part of it, as [a tester showed](runs/breaking-wide-routes.md). [A range's keys now bound their largest host](bugs/A-4505-unlisted-host-passes-with-a-carpet.md).
 And at four thresholds, two quarters that are listed alone may not pass. In `WideRoutesTest` that carpet is not dropped with its first answer, and is by its third.
 
 ## Cost

@@ -153,8 +153,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-4604](I-4604-old-totals-passed-for-new.md). Idle flows' last records degraded or removed a healthy router
 - [I-4605](I-4605-an-empty-duration-of-replies.md). Replies with empty times and an empty duration removed their router
 - [I-4606](I-4606-upgrade-steps-for-rates.md). Routers went `missing` with no upgrade step
-- [I-4607](I-4607-a-port-without-a-sampler.md). A port whose options give no rate has its domain's
-- [I-4608](I-4608-a-later-boot-kept-its-templates.md). A template outlives a restart that only the boot time shows
+- [I-4607](I-4607-a-port-without-a-sampler.md). A port whose options gave no rate had its domain's
+- [I-4608](I-4608-a-later-boot-kept-its-templates.md). A template outlived a restart that only the boot time showed
 - [I-4609](I-4609-a-removed-rate-never-lapses.md). A port's rate that was removed keeps its router `missing`
 - [I-4610](I-4610-options-every-ten-minutes.md). No fact lets a router count whose options come every ten minutes
 - [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
@@ -519,7 +519,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-217](K-217-repeated-refusal-differs.md). A retry of a refused query can get another reply
 - [K-222](K-222-one-collector-in-two-spellings.md). A collector in two letter cases became two
 - [K-301](K-301-alerts-expire-undelivered.md). An alert that waits past the retention is never delivered
-- [K-302](K-302-tiny-delta-is-nominal.md). A tiny delta is admitted, but not guaranteed
+- [K-302](K-302-tiny-delta-is-nominal.md). A tiny delta was admitted, but not guaranteed
 - [L-101](L-101-unsaved-entries-beneath-a-snapshot.md). After a network cut, a coordinator serves other answers and never rejoins
 - [L-102](L-102-bad-bit-taken-for-a-torn-write.md). One bad bit in the open log file deletes acknowledged queries
 - [L-103](L-103-damaged-store-is-copied-to-all.md). One bad bit in a store spreads to every coordinator, and stops the cluster
@@ -689,8 +689,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-4501](A-4501-carpet-drops-its-network-across-windows.md). A carpet on one /24 dropped its /16 if their rules had different windows
 - [A-4502](A-4502-listed-host-passes-with-a-carpet.md). A range dropped a listed host's /24 near a carpet
 - [A-4503](A-4503-apply-drops-a-network-between-replacements.md). `query apply` dropped a /16 while it gave three queries a window
-- [A-4504](A-4504-ended-flood-dropped-when-the-session-returns.md). A flood that ended while the BGP session was down is dropped when it returns
-- [A-4505](A-4505-unlisted-host-passes-with-a-carpet.md). A range with no query for hosts drops a host's prefix near a carpet
+- [A-4504](A-4504-ended-flood-dropped-when-the-session-returns.md). A flood that ended while the BGP session was down was dropped when it returned
+- [A-4505](A-4505-unlisted-host-passes-with-a-carpet.md). A range with no query for hosts dropped a host's prefix near a carpet
 - [A-4506](A-4506-cancelled-query-rewrites-evidence.md). Cancelling the query for /24s turned its past carpet into evidence for the /16
 - [A-4507](A-4507-host-filling-a-window-passes-with-a-carpet.md). While a host's flood filled a range's window, its /25 passed with the carpet beside it
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24

@@ -276,8 +276,16 @@ public final class KeyListing {
       lower = Math.max(lower, Math.min(interval.upper(), byStratum));
     }
     LossMargin own = question.losses().marginOf(observed.key());
-    return new ListedKey(
-        shown, Math.max(lower, interval.estimate()), own.lower(lower), own.upper(interval.upper()));
+    ListedKey key =
+        new ListedKey(
+            shown,
+            Math.max(lower, interval.estimate()),
+            own.lower(lower),
+            own.upper(interval.upper()));
+    return observed.largestPart() < 0
+        ? key
+        : key.withPartUpper(
+            Math.min(key.upper(), margin.upper(interval(observed.largestPart()).upper())));
   }
 
   /**

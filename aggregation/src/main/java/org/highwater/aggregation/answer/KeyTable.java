@@ -42,8 +42,15 @@ public final class KeyTable implements Totals {
    * A key as answers show it, and what was observed for it.
    *
    * @param sampled the part of the value that came from the stratum with a given number
+   * @param largestPart for a wider key of a range, the largest observation of a longest prefix
+   *     inside it; otherwise negative
    */
-  public record Observed(List<Object> key, long value, IntToLongFunction sampled) {}
+  public record Observed(
+      List<Object> key, long value, IntToLongFunction sampled, long largestPart) {
+    public Observed(List<Object> key, long value, IntToLongFunction sampled) {
+      this(key, value, sampled, -1);
+    }
+  }
 
   /**
    * The keys observed at {@code cutoff} or more, by falling value.

@@ -13,6 +13,7 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Prefix;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +25,17 @@ import org.jspecify.annotations.Nullable;
 public final class PrefixSums implements Totals {
   /**
    * @param sampled by the number of a stratum of sampled input, the part of the value from it
+   * @param largestPart the most that it has taken from one prefix of the longest length. A pane
+   *     leaves this 0, since its floor bounds that
    */
-  public record Amount(Prefix prefix, long value, Map<Integer, Long> sampled) {}
+  public record Amount(Prefix prefix, long value, Map<Integer, Long> sampled, long largestPart) {
+    public Amount(Prefix prefix, long value, Map<Integer, Long> sampled) {
+      this(prefix, value, sampled, 0);
+    }
+  }
+
+  /** Is added to the head of an amount that states its largest part, as from wire version 10. */
+  private static final int HAS_PART = 512;
 
   /**
    * The narrowest prefix that holds the sorted amounts {@code [from, to)}.
@@ -59,7 +69,7 @@ public final class PrefixSums implements Totals {
     this.range = range;
   }
 
-  /** Its prefix is no shorter than the shortest of the range. */
+  /** Its prefix is no shorter than the shortest of the range, and a longest one comes once. */
   public void add(Amount amount) {
     amounts.add(amount);
     roots = null;
@@ -148,9 +158,16 @@ public final class PrefixSums implements Totals {
   }
 
   private KeyTable.Observed observed(Node node) {
-    Map<Integer, Long> sampled = together(node.prefix, amounts.subList(node.from, node.to)).sampled;
+    Amount all = together(node.prefix, amounts.subList(node.from, node.to));
     return new KeyTable.Observed(
-        List.of(node.prefix.toString()), node.total, stratum -> sampled.getOrDefault(stratum, 0L));
+        List.of(node.prefix.toString()),
+        node.total,
+        stratum -> all.sampled.getOrDefault(stratum, 0L),
+        isLongest(node.prefix) ? -1 : all.largestPart);
+  }
+
+  private boolean isLongest(Prefix prefix) {
+    return prefix.length() == range.longest(prefix.v6());
   }
 
   private long cutoffForNarrowest(long cutoff, int maxKeys) {
@@ -245,29 +262,35 @@ public final class PrefixSums implements Totals {
     return 0;
   }
 
-  private static Amount together(Prefix prefix, List<Amount> parts) {
+  private Amount together(Prefix prefix, List<Amount> parts) {
     long value = 0;
+    long largest = 0;
     Map<Integer, Long> sampled = new HashMap<>();
     for (Amount part : parts) {
       value = plus(value, part.value);
+      largest = Math.max(largest, isLongest(part.prefix) ? part.value : part.largestPart);
       part.sampled.forEach((stratum, more) -> sampled.merge(stratum, more, PrefixSums::plus));
     }
-    return new Amount(prefix, value, sampled);
+    return new Amount(prefix, value, sampled, largest);
   }
 
   /**
    * Writes what gives every prefix from the cutoff up its exact observation. The cutoff rises if no
    * answer could list so many.
    */
-  public void writeFrom(long cutoff, ByteSink sink) {
+  public void writeFrom(long cutoff, int wireVersion, ByteSink sink) {
+    boolean statesParts = wireVersion != WireVersion.FIRST;
     long raised = cutoffForNarrowest(cutoff, ListingCutoff.MAX_KEYS);
     sink.varint(raised);
     for (Amount amount : movedUp((node, _) -> node.total >= raised)) {
       Prefix prefix = amount.prefix;
-      sink.varint(2L * prefix.length() + (prefix.v6() ? 1 : 0));
+      sink.varint(2L * prefix.length() + (prefix.v6() ? 1 : 0) + (statesParts ? HAS_PART : 0));
       sink.fixed(prefix.high(), prefix.v6() ? 8 : 0).fixed(prefix.low(), prefix.v6() ? 8 : 4);
       sink.varint(amount.value).varint(amount.sampled.size());
       amount.sampled.forEach((stratum, part) -> sink.varint(stratum).varint(part));
+      if (statesParts) {
+        sink.varint(amount.largestPart);
+      }
     }
   }
 
@@ -279,13 +302,14 @@ public final class PrefixSums implements Totals {
     while (source.remaining() > 0) {
       int head = (int) source.varint();
       boolean v6 = head % 2 == 1;
-      Prefix prefix = new Prefix(v6, v6 ? source.fixed(8) : 0, source.fixed(v6 ? 8 : 4), head / 2);
+      Prefix prefix =
+          new Prefix(v6, v6 ? source.fixed(8) : 0, source.fixed(v6 ? 8 : 4), head % HAS_PART / 2);
       long value = source.varint();
       Map<Integer, Long> sampled = new HashMap<>();
       for (long left = source.varint(); left > 0; left--) {
         sampled.put((int) source.varint(), source.varint());
       }
-      add(new Amount(prefix, value, sampled));
+      add(new Amount(prefix, value, sampled, head >= HAS_PART ? source.varint() : value));
     }
   }
 }

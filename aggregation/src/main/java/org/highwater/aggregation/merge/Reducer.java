@@ -182,7 +182,8 @@ final class Reducer {
     counts.forEach(keys::addSums);
     if (measurement.key().stream().anyMatch(KeyPart::isRange)) {
       ByteSink totals = new ByteSink();
-      keys.asRange(measurement.key().getFirst()).writeFrom(scan.getCutoff(), totals);
+      keys.asRange(measurement.key().getFirst())
+          .writeFrom(scan.getCutoff(), merge.host.log().wireVersion(), totals);
       return DividedTask.done(totals.toByteString());
     }
     return DividedTask.done(heaviest(scan, keys));

@@ -99,15 +99,27 @@ final class RuleOutbox {
     AlertProgress.Builder progress = requireNonNull(afterAlerts).toBuilder();
     for (Alert alert : alerts) {
       String key = alert.track().getKey();
+      RouteReport before = progress.getRoutesMap().get(key);
       progress.removeRefusals(key).removeRoutes(key);
-      if (alert.firing() && alert.isAboutKey()) {
+      if (isRecall(alert)) {
+        progress.putRefusals(key, WITHHELD);
+      } else if (alert.firing() && alert.isAboutKey()) {
         Optional.ofNullable(result.refusals().get(alert.incident()))
             .ifPresent(reason -> progress.putRefusals(key, reason));
         Optional.ofNullable(result.routes().get(alert.incident()))
-            .ifPresent(report -> progress.putRoutes(key, report));
+            .ifPresent(report -> progress.putRoutes(key, RouteWatch.following(before, report)));
       }
     }
     afterAlerts = progress.build();
+  }
+
+  /** Whether it ends the lease of an alert that goes on firing. */
+  private boolean isRecall(Alert alert) {
+    return !alert.firing()
+        && WITHHELD.equals(requireNonNull(afterAlerts).getRefusalsMap().get(alert.track().getKey()))
+        && afterAlerts.getTracksList().stream()
+            .filter(track -> track.getFiring() && track.getKey().equals(alert.track().getKey()))
+            .anyMatch(track -> track.getSinceEpoch() == alert.track().getSinceEpoch());
   }
 
   /** Whether {@link #alerts} have ended a route. Call it after {@link #noteRoutes}. */
@@ -244,6 +256,7 @@ final class RuleOutbox {
                 alert -> asksForLease(alert) && !recent.contains(alert.track().getKey()));
       }
       noteWithheld(unleased);
+      recallUnsent(rule, follower, present);
     }
     keepLastStates(rule);
     state.queries().find(rule.getQuery()).ifPresent(query -> noteTraffic(rule, query));
@@ -304,20 +317,43 @@ final class RuleOutbox {
       List<Alert> unleased, RevisionFollower follower, Destination to, long present) {
     Set<String> ended = new HashSet<>();
     for (Alert alert : unleased) {
-      int holdDown = alert.rule().getHoldDownEpochs();
-      int patient = Math.max(holdDown, LONG_ENDED_EPOCHS);
+      int patient = Math.max(alert.rule().getHoldDownEpochs(), LONG_ENDED_EPOCHS);
       boolean isForAPerson =
           to.routes().isEmpty() && !delivered(alert.rule()).containsRoutes(alert.track().getKey());
       if (isForAPerson
           ? follower.hasBeenGoneFor(patient, patient, alert.track(), present)
-          : follower.hasBeenGoneFor(
-              Math.min(holdDown, LONG_ENDED_EPOCHS), 1, alert.track(), present)) {
+          : isTooLateForARoute(alert, follower, present)) {
         ended.add(alert.incident());
       }
     }
     alerts.removeIf(
         alert ->
             alert.firing() && !alert.track().hasApproved() && ended.contains(alert.incident()));
+  }
+
+  private static boolean isTooLateForARoute(Alert alert, RevisionFollower follower, long present) {
+    int epochs = Math.min(alert.rule().getHoldDownEpochs(), LONG_ENDED_EPOCHS);
+    return follower.hasBeenGoneFor(epochs, 1, alert.track(), present);
+  }
+
+  /**
+   * Ends the lease of a flood that is over if no peer was ever sent its routes, since the speaker
+   * would begin them when its session returns. What {@link RouteWatch} has seen is in the log.
+   */
+  private void recallUnsent(AlertRule rule, RevisionFollower follower, long present) {
+    AlertProgress told = delivered(rule);
+    Map<String, RouteReport> watched = state.alerts().progressOf(rule).getRoutesMap();
+    for (Alert alert : follower.firing()) {
+      String key = alert.track().getKey();
+      RouteReport report = told.getRoutesOrDefault(key, RouteReport.getDefaultInstance());
+      if (report.getNeverSent()
+          && watched.getOrDefault(key, report).getNeverSent()
+          && !withDecision(alert).track().hasApproved()
+          && isTooLateForARoute(alert, follower, present)) {
+        alerts.add(alert.resolvedAt(alert.epoch()));
+        afterAlerts = requireNonNull(afterAlerts).toBuilder().putRefusals(key, WITHHELD).build();
+      }
+    }
   }
 
   /** The note tells operators why, and any later leader that the lease has yet to begin. */

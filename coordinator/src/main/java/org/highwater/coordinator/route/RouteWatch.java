@@ -65,20 +65,31 @@ public final class RouteWatch {
         || report.getState() == RouteReport.State.UNCONFIRMED;
   }
 
+  /** A delivery's report, which also says whether the alert's routes have yet to reach a peer. */
+  public static RouteReport following(@Nullable RouteReport before, RouteReport report) {
+    boolean wasSent = before != null && wasAnnounced(before) && !before.getNeverSent();
+    return report.toBuilder()
+        .setNeverSent(report.getState() == RouteReport.State.UNCONFIRMED && !wasSent)
+        .build();
+  }
+
   private final class Watched {
     /** A reply says nothing about a route that was announced after the question was sent. */
     private final Set<String> asked = new HashSet<>();
 
     private final Map<String, Boolean> stands = new HashMap<>();
+    private final Set<String> hasStood = new HashSet<>();
     private @Nullable CompletableFuture<Set<String>> reply;
     private long repliedAtMs;
 
     void step(AlertDestination destination, Set<String> announced, long nowMs) {
       asked.retainAll(announced);
       stands.keySet().retainAll(announced);
+      hasStood.retainAll(announced);
       if (reply != null && reply.isDone()) {
         Set<String> standing = reply.join();
         asked.forEach(route -> stands.put(route, standing.contains(route)));
+        asked.stream().filter(standing::contains).forEach(hasStood::add);
         reply = null;
         repliedAtMs = nowMs;
       }
@@ -101,7 +112,11 @@ public final class RouteWatch {
                           .allMatch(route -> stands.getOrDefault(route, false));
                   RouteReport.State state =
                       allStand ? RouteReport.State.ANNOUNCED : RouteReport.State.UNCONFIRMED;
-                  marked.putRoutes(key, report.toBuilder().setState(state).build());
+                  boolean isUnsent =
+                      report.getNeverSent()
+                          && report.getRoutesList().stream().noneMatch(hasStood::contains);
+                  marked.putRoutes(
+                      key, report.toBuilder().setState(state).setNeverSent(isUnsent).build());
                 }
               });
       return marked.build();

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.route;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.highwater.core.query.Prefix.WIDEST_FIRST_BY_ADDRESS;
 
 import java.util.ArrayList;
@@ -39,6 +40,8 @@ final class SpreadFloods {
       return new Pool(all, lower + other.lower, covered + other.covered);
     }
   }
+
+  private record Hosts(Listing listing, NavigableMap<Prefix, List<Part>> byAddress) {}
 
   private final Listing wide;
   private final List<Part> narrowerRoutes = new ArrayList<>();
@@ -164,19 +167,18 @@ final class SpreadFloods {
    * route for a wider prefix, from which one unlisted host is taken once. Neighbours look like an
    * even carpet's prefixes: their lengths differ by at most one, and they fill at least half of
    * every prefix on the way up. So a host's prefix does not borrow from a carpet elsewhere. Nor
-   * does one that is known to be mostly a single host.
+   * does one that may be mostly a single host.
    */
   private void poolNeighbours(List<Listing> hosts, List<Part> windowBefore) {
-    NavigableMap<Prefix, List<Part>> listedHosts =
-        byAddress(hosts.stream().flatMap(one -> hostsOf(one).stream()).toList());
+    List<Hosts> listedHosts =
+        hosts.stream().map(one -> new Hosts(one, byAddress(hostsOf(one)))).toList();
     NavigableMap<Prefix, List<Part>> narrower = byAddress(narrowerRoutes);
     Map<Integer, List<ListedKey>> byLengths = new TreeMap<>();
     for (ListedKey key : wide.answer().keys()) {
       Target target = wide.targetOf(key);
       if (boundsItsOwnHosts(wide.query(), target.prefix())
           && upperInside(target, narrower) + otherwiseInside(target) == 0
-          && strictlyInside(target.prefix(), listedHosts)
-              .noneMatch(host -> host.upper() > key.lower() / 2)) {
+          && !mayBeMostlyOneHost(key, listedHosts)) {
         for (int longer : List.of(target.prefix().length(), target.prefix().length() + 1)) {
           byLengths.computeIfAbsent(longer, _ -> new ArrayList<>()).add(key);
         }
@@ -195,6 +197,27 @@ final class SpreadFloods {
                   .filter(key -> !continues(wide.targetOf(key).prefix(), earlier))
                   .toList()));
     }
+  }
+
+  /**
+   * Whether a host can have over half of what the key has beyond an even share. The range's own
+   * answer bounds its largest host, and so does each answer for hosts.
+   */
+  private boolean mayBeMostlyOneHost(ListedKey key, List<Hosts> listedHosts) {
+    Prefix prefix = wide.targetOf(key).prefix();
+    int hostLength = Listing.hostLength(prefix.v6());
+    double largest = requireNonNullElse(key.partUpper(), key.upper());
+    for (Hosts hosts : listedHosts) {
+      if (hosts.listing().destination().longest(prefix.v6()) == hostLength) {
+        double most =
+            strictlyInside(prefix, hosts.byAddress())
+                .mapToDouble(Part::upper)
+                .reduce(hosts.listing().unlistedUpper(), Math::max);
+        largest = Math.min(largest, most);
+      }
+    }
+    double evenShare = Math.scalb(1.0, prefix.length() - hostLength);
+    return largest > key.lower() * (1 + evenShare) / 2;
   }
 
   private static boolean continues(Prefix prefix, NavigableMap<Prefix, List<Part>> earlier) {

@@ -1812,6 +1812,7 @@ components:
               lower: {type: number}
               upper: {type: number}
               threshold: {type: number, description: "Only with by_label: the key's own."}
+              part_upper: {type: number, description: "Only in a range, for a key that is wider than its longest length: no prefix of that length inside the key has more. It is absent where that is not known."}
               rank:
                 type: array
                 description: "Only with a limit: the best and the worst that its true rank can be, which is 1 plus the number of strictly larger keys. The worst is null if unlisted keys may be larger. Answers that were stored before there were ranks lack it."

@@ -285,6 +285,9 @@ final class ModelRoutes implements AutoCloseable {
     double threshold = query.threshold().value();
     double error = 0.05 * threshold;
     Map<Prefix, ListedKey> listed = new LinkedHashMap<>();
+    Map<Prefix, Double> parts = new HashMap<>();
+    bytes.forEach(
+        (host, sum) -> parts.merge(host.withLength(part.longest(false)), sum, Double::sum));
     for (int length = part.longest(false); length >= part.shortest(false); length--) {
       Map<Prefix, Double> sums = new LinkedHashMap<>();
       for (Map.Entry<Prefix, Double> host : bytes.entrySet()) {
@@ -296,13 +299,26 @@ final class ModelRoutes implements AutoCloseable {
             if (estimate > threshold && listed.keySet().stream().noneMatch(prefix::covers)) {
               Object text = part.asPrefix() ? prefix.toString() : prefix.addressText();
               List<Object> key = query.key().size() == 1 ? List.of(text) : List.of(text, 123);
-              listed.put(prefix, new ListedKey(key, estimate, estimate - error, estimate + error));
+              ListedKey entry = new ListedKey(key, estimate, estimate - error, estimate + error);
+              listed.put(
+                  prefix,
+                  prefix.length() < part.longest(false)
+                      ? entry.withPartUpper(largestInside(prefix, parts) + 2 * error)
+                      : entry);
             }
           });
     }
     return listed.values().stream()
         .sorted(Comparator.comparingDouble(ListedKey::estimate).reversed())
         .toList();
+  }
+
+  private static double largestInside(Prefix whole, Map<Prefix, Double> parts) {
+    return parts.entrySet().stream()
+        .filter(part -> whole.covers(part.getKey()))
+        .mapToDouble(Map.Entry::getValue)
+        .max()
+        .orElseThrow();
   }
 
   /** As {@link LeaseDelivery} does, with a request for each rule. */

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a host's flood could drop its /24, beside a real carpet on the next /24. */
 class WideRoutesTest {
@@ -301,24 +300,54 @@ class WideRoutesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A-4505: a range alone takes an unlisted host's prefix for a piece of a carpet",
-      withExceptions = AssertionError.class)
   void aRangesPrefixThatIsMostlyOneUnlistedHostDoesNotPassWithTheCarpetBesideIt() {
     assertARangeSparesAHostsBlockBesideACarpet();
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A-4504: a route that no peer was sent is kept, and goes out when the session returns",
-      withExceptions = AssertionError.class)
+  void aRangeDropsACarpetWhoseKeysHaveOnlyTwoHostsEach() {
+    model.rule(model.query("dst_ip/16..32", 20, 1), 1, LONG);
+    model.flood("203.0.112.0/26", 64 * 14, 0, 0, EVER);
+    model.runThrough(0);
+    assertThat(model.routes()).hasSize(32).allMatch(route -> route.length() == 31);
+  }
+
+  @Test
   void aFloodThatEndedWhileTheSessionWasDownLeavesNoRouteToSend() {
     addPlainRules(1, 1);
     model.isSessionDown = epoch -> true;
     model.flood(VICTIM, 80, 0, 0, 2);
+    model.flood(VICTIM, 80, 0, 31, 32);
+    model.runThrough(14);
+    assertThat(model.routes()).isEmpty();
     model.runThrough(30);
     assertThat(model.routes()).isEmpty();
+    assertThat(model.announcements).hasSize(1);
+    model.runThrough(31);
+    assertThat(model.routes()).containsExactly(prefix(VICTIM));
+  }
+
+  @Test
+  void aNewLeaderKnowsThatNoPeerWasSentAnEndedFloodsRoute() {
+    addPlainRules(1, 1);
+    model.isSessionDown = epoch -> epoch < 20;
+    model.changesLeader = epoch -> epoch % 4 == 0;
+    model.flood(VICTIM, 80, 0, 0, 2);
+    model.runThrough(19);
+    assertThat(model.routes()).isEmpty();
+    model.runThrough(40);
+    assertThat(model.routes()).isEmpty();
+  }
+
+  @Test
+  void anOutageOfTheSessionSparesARouteThatWasSentAndOneWhoseFloodGoesOn() {
+    addPlainRules(1, 1);
+    model.isSessionDown = epoch -> epoch >= 3;
+    model.flood(VICTIM, 80, 0, 0, 2);
+    model.flood("192.0.2.7", 15, 0, 5, EVER);
+    model.runThrough(60);
+    assertThat(model.routes()).contains(prefix(VICTIM), prefix("192.0.2.7"));
+    assertThat(model.announcements).hasSize(2);
   }
 
   @ParameterizedTest

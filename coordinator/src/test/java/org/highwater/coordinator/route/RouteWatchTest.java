@@ -54,6 +54,31 @@ class RouteWatchTest {
     assertThat(questions).isEmpty();
   }
 
+  @Test
+  void aRouteThatOneReplyListedHasBeenSentWhateverComesLater() {
+    RouteReport unconfirmed = RouteReport.newBuilder().setState(UNCONFIRMED).addRoutes("a").build();
+    RouteReport first = RouteWatch.following(null, unconfirmed);
+    assertThat(shown(first).getNeverSent()).isTrue();
+    questions.getLast().complete(Set.of());
+    assertThat(shown(first).getNeverSent()).isTrue();
+    shown(first);
+    questions.getLast().complete(Set.of("a"));
+    assertThat(shown(first).getNeverSent()).isFalse();
+    shown(first);
+    questions.getLast().complete(Set.of());
+
+    assertThat(shown(RouteWatch.following(first, unconfirmed))).isEqualTo(unconfirmed);
+  }
+
+  private RouteReport shown(RouteReport delivered) {
+    nowMs += RouteWatch.PAUSE_MS;
+    AlertProgress rule = AlertProgress.newBuilder().putRoutes("key", delivered).build();
+    return watch
+        .check(AlertDestination.getDefaultInstance(), List.of(rule), nowMs)
+        .getFirst()
+        .getRoutesOrThrow("key");
+  }
+
   /** Each route is an alert's of its own, and was last delivered in this state. */
   private List<RouteReport.State> shown(RouteReport.State delivered, String... routes) {
     List<AlertProgress> rules = new ArrayList<>();

@@ -319,6 +319,8 @@ public record Answer(
    *     fields; but a {@code Long} for an interface index from 2³¹ on
    * @param threshold the key's own; null unless the query's threshold is by label
    * @param rank null unless the query has a limit
+   * @param partUpper in a range, the most that any one prefix of the longest length inside the key
+   *     can have; null if the key is of that length, or this is not known
    */
   public record ListedKey(
       List<Object> key,
@@ -326,7 +328,18 @@ public record Answer(
       double lower,
       double upper,
       @Nullable Double threshold,
-      @Nullable Rank rank) {
+      @Nullable Rank rank,
+      @Nullable Double partUpper) {
+    public ListedKey(
+        List<Object> key,
+        double estimate,
+        double lower,
+        double upper,
+        @Nullable Double threshold,
+        @Nullable Rank rank) {
+      this(key, estimate, lower, upper, threshold, rank, null);
+    }
+
     public ListedKey(
         List<Object> key, double estimate, double lower, double upper, @Nullable Double threshold) {
       this(key, estimate, lower, upper, threshold, null);
@@ -337,7 +350,11 @@ public record Answer(
     }
 
     ListedKey withRank(Rank other) {
-      return new ListedKey(key, estimate, lower, upper, threshold, other);
+      return new ListedKey(key, estimate, lower, upper, threshold, other, partUpper);
+    }
+
+    public ListedKey withPartUpper(double most) {
+      return new ListedKey(key, estimate, lower, upper, threshold, rank, most);
     }
   }
 }

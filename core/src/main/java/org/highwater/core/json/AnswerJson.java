@@ -224,6 +224,9 @@ public final class AnswerJson {
     if (key.threshold() != null) {
       writeNumber(json, "threshold", key.threshold());
     }
+    if (key.partUpper() != null) {
+      writeNumber(json, "part_upper", key.partUpper());
+    }
     if (key.rank() != null) {
       json.writeArrayFieldStart("rank");
       json.writeNumber(key.rank().best());
@@ -300,7 +303,8 @@ public final class AnswerJson {
               listed.required("lower").doubleValue(),
               listed.required("upper").doubleValue(),
               optionalNumber(listed, "threshold"),
-              listed.has("rank") ? rank(listed.get("rank")) : null));
+              listed.has("rank") ? rank(listed.get("rank")) : null,
+              optionalNumber(listed, "part_upper")));
     }
     Map<String, Integer> lists = new TreeMap<>();
     json.path("lists")

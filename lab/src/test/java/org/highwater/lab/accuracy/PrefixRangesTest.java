@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.Header;
 import org.highwater.core.json.AnswerJson;
@@ -29,6 +32,7 @@ import org.highwater.wire.codec.PlanCodec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ranges of prefixes on real meters and merges, with every answer held to exact counts. */
@@ -205,6 +209,30 @@ class PrefixRangesTest {
     assertThat(claims).allMatch(claim -> claim.answer().epsilon() > 0.01);
     assertThat(claims).allMatch(claim -> claim.answer().status() == Answer.Status.OK);
     assertThat(wrong(claims, traffic)).hasSizeLessThanOrEqualTo(12);
+  }
+
+  /** The host has 1.6 MB of its /24's 2.5 in each epoch, and no address of the /19 has 10 kB. */
+  @ParameterizedTest
+  @CsvSource({"2M, 1, 1", "8M OVER 20s, 4, 1", "8M OVER 20s, 4, 4"})
+  void aKeyStatesTheMostThatOneOfItsAddressesHas(String threshold, int epochs, int oneIn) {
+    WindowRun run =
+        new WindowRun("SELECT dst_ip/16..32 HAVING bytes > " + threshold + " WITHIN 20%", 3e7, 1);
+    if (oneIn > 1) {
+      run.sampleOneIn(oneIn);
+    }
+    for (int epoch = 0; epoch < 5; epoch++) {
+      epochOfSlowCarpets();
+      spread("192.0.2.9/32", 1_600);
+      spread("192.0.2.128/25", 900);
+      run.play(List.copyOf(rows));
+    }
+
+    Map<Object, ListedKey> keys =
+        AnswerJson.parse(AnswerJson.write(run.answers().getLast())).keys().stream()
+            .collect(Collectors.toMap(key -> key.key().getFirst(), key -> key));
+    assertThat(keys.get("192.0.2.0/24").partUpper()).isBetween(1.6e6 * epochs, 2.2e6 * epochs);
+    assertThat(keys.get("198.18.0.0/19").partUpper()).isBetween(1e3, 0.5e6 * epochs);
+    assertThat(keys.get("203.0.113.7/32").partUpper()).isNull();
   }
 
   private List<Row> epochOfSlowCarpets() {
