@@ -380,13 +380,13 @@ class RouterSamplersTest extends ScriptedRouter {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 5000", "false, 50000"})
+  @CsvSource({"true, 500", "false, 5000"})
   void anEmptyRateEndsAPortsOwnOnlyOnceThatIsNoLongerRepeated(boolean isRepeated, long packets) {
     if (!isRepeated) {
       facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     }
     run(
-        120,
+        180,
         ms -> {
           if (ms % 10_000 == 50) {
             export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
@@ -395,7 +395,9 @@ class RouterSamplersTest extends ScriptedRouter {
             }
             export(1, OPTIONS + 2, about(INTERFACE, 5).with(RATE, 0));
           }
-          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 5), flow(OTHER, 1).with(INTERFACE, 7));
+          if (ms % 1_000 == 50) {
+            export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 5), flow(OTHER, 1).with(INTERFACE, 7));
+          }
         });
 
     assertThat(counted(16, VICTIM)).isEqualTo(packets);
