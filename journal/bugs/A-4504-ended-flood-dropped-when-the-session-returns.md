@@ -20,6 +20,8 @@ Deliveries alone would not do. The first reply can come before GoBGP has sent a 
 
 In `WideRoutesTest`, `aFloodThatEndedWhileTheSessionWasDownLeavesNoRouteToSend` and `aNewLeaderKnowsThatNoPeerWasSentAnEndedFloodsRoute`. `anOutageOfTheSessionSparesARouteThatWasSentAndOneWhoseFloodGoesOn` is the healthy case, and `RouteWatchTest` has the checks' part.
 
+The tester's script failed before the fix. It and its control passed after it, once each, at load averages of 70 to 90.
+
 ## Cost
 
 Two bytes in the log for such a route, and two lookups for each firing key in an epoch. A session that returns within the minute still gets the route, as a `mitigate` that returns does.

@@ -27,6 +27,8 @@ A key joins its neighbours only if that bound, or an answer for hosts, shows tha
 
 `WideRoutesTest.aRangesPrefixThatIsMostlyOneUnlistedHostDoesNotPassWithTheCarpetBesideIt`, beside `aRangeDropsACarpetWhoseKeysHaveOnlyTwoHostsEach`. Their model now states the new bound, with twice its error added. `PrefixRangesTest.aKeyStatesTheMostThatOneOfItsAddressesHas` holds real meters and merges to it, with a window and with samples.
 
+The tester's script failed before the fix. It and its control passed after it, once each, at load averages of 70 to 90.
+
 ## Cost
 
 About 22 bytes and one more interval for each wider key of a range. It was not timed.

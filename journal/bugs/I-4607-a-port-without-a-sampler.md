@@ -19,6 +19,8 @@ An empty rate does not replace a rate of the same scope that is still repeated, 
 
 In `RouterSamplersTest`, `aPortWithoutASamplerDoesNotTakeItsDomainsRate` and `anEmptyRateThatComesLateCostsTheEpochsThatAreStillOpen`. `anEmptyRateCostsNothingAtAnotherPortOrInAnUnsampledDomain` and `anEmptyRateEndsAPortsOwnOnlyOnceThatIsNoLongerRepeated` have the healthy cases.
 
+The tester's script failed before the fix. It and its control passed after it, once each, at load averages of 70 to 90.
+
 ## Cost
 
 A router that really exports an unsampled port in a sampled domain, and says so only by a 0, is `missing` until that port has a sampler. The outcome is cached for each kind of record.

@@ -18,6 +18,8 @@ A first version judged after each message, when the gap is known exactly. It pas
 
 In `RouterSamplersTest`, `aTemplateEndsWhenItsExporterStatesALaterBoot`, and `onlyATemplateFromBeforeAGapEndsWithAnotherBoot` with three healthy cases.
 
+The tester's script failed before the fix. It and its control passed after it, once each, at load averages of 70 to 90.
+
 ## Cost
 
 A comparison for each message and set, and a pass over the templates at a gap. A clock's step beside a lost datagram costs the templates until they are sent again. An epoch that is sealed before the new boot is first stated can still be misread: until then the bytes are those of a router that lost a datagram.

@@ -13,4 +13,4 @@ A series whose query its own cluster had forgotten has no time anywhere, nor has
 
 **Cost.** Seven bytes a series. A history of 0.2.0 needs its backup beside it. Queries that were added again by hand no longer get their old series, even in the old order: restore the backup.
 
-**Runs.** The tester's script failed before the fix and passed after it. Its control was not run again. The machine was shared, with load averages over 100.
+**Runs.** The tester's script failed before the fix and passed after it. It and its control passed again after the second fix, whose own case only the unit test shows. The machine was shared, with load averages over 100.

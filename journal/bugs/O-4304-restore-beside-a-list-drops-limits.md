@@ -12,4 +12,4 @@
 
 **Cost.** The backup's queries are parsed once more. It was not timed.
 
-**Runs.** The tester's script failed before the fix and passed after it. Its control was not run again. The machine was shared, with load averages over 100.
+**Runs.** The tester's script failed before the fix and passed after it. It and its control passed again after the second fix, whose own case only the unit test shows. The machine was shared, with load averages over 100.

@@ -156,6 +156,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-4607](I-4607-a-port-without-a-sampler.md). A port whose options gave no rate had its domain's
 - [I-4608](I-4608-a-later-boot-kept-its-templates.md). A template outlived a restart that only the boot time showed
 - [I-4609](I-4609-a-removed-rate-never-lapses.md). A port's rate that was removed keeps its router `missing`
+- [I-4801](I-4801-a-piped-captures-clock-may-lag.md). A piped capture whose clock is slightly behind counts in `ok` answers
 - [I-4610](I-4610-options-every-ten-minutes.md). No fact lets a router count whose options come every ten minutes
 - [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
 - [G-222](G-222-unreadable-records-from-the-core.md). Records without addresses from a core port made a router missing
@@ -520,6 +521,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-222](K-222-one-collector-in-two-spellings.md). A collector in two letter cases became two
 - [K-301](K-301-alerts-expire-undelivered.md). An alert that waits past the retention is never delivered
 - [K-302](K-302-tiny-delta-is-nominal.md). A tiny delta was admitted, but not guaranteed
+- [K-206](K-206-a-windows-level-is-not-fixed.md). The proof takes a window's planned level to be fixed
+- [K-207](K-207-a-windows-secret-stays.md). A window's hash secret never rotates
 - [L-101](L-101-unsaved-entries-beneath-a-snapshot.md). After a network cut, a coordinator serves other answers and never rejoins
 - [L-102](L-102-bad-bit-taken-for-a-torn-write.md). One bad bit in the open log file deletes acknowledged queries
 - [L-103](L-103-damaged-store-is-copied-to-all.md). One bad bit in a store spreads to every coordinator, and stops the cluster

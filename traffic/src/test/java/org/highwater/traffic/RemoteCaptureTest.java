@@ -12,6 +12,7 @@ import org.highwater.traffic.decode.Counter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A switch learns from the pcapng of {@code highwater capture} all that the capture knows. */
 class RemoteCaptureTest extends DrivenPipe {
@@ -128,6 +129,14 @@ class RemoteCaptureTest extends DrivenPipe {
     }
 
     assertThat(isSealedWhole(1)).isEqualTo(counts);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-4801: a capture does not state its clock, so a lag of a second is allowed",
+      withExceptions = AssertionError.class)
+  void aCaptureWhoseClockIsAlmostASecondBehindDoesNotCount() throws Exception {
+    aCaptureCountsOnlyIfItsHostsClockAgrees(-900, false);
   }
 
   @Test
