@@ -33,7 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first node has more than it can merge alone. */
 class LargeEpochTest {
-  private static final DeviceSet FLEET = DeviceSet.parse("0-23");
 
   /** All workers stand still until 2.9 s after the close. */
   @Test
