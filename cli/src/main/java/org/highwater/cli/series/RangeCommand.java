@@ -112,7 +112,7 @@ abstract class RangeCommand extends RemoteCommand {
     for (FilterEdit edit : edits) {
       Instant by = Instant.ofEpochMilli(edit.byMs());
       output.note(
-          edit.formerText().isEmpty()
+          !edit.isCertain()
               ? "Some versions from before %s are no longer on record, and may have had other filters."
                   .formatted(by)
               : "Its filter was edited. Until %s it counted: %s".formatted(by, edit.formerText()));

@@ -65,6 +65,13 @@ class PercentileCommandTest {
     assertThat(notes.toString()).contains("SELECT old");
   }
 
+  @Test
+  void versionsThatAreNoLongerOnRecordGetANoteButAreNoEditInTheFile() throws IOException {
+    String edits = "'filter_edits': [{'by_ms': 60000, 'former_text': ''}]";
+    assertThat(csvOf(edits + ", 'keys': [" + ACME + "]")).doesNotContain("filter_edited");
+    assertThat(notes.toString()).contains("no longer on record");
+  }
+
   private String csvOf(String fields) throws IOException {
     replies.put(
         "/v1/queries/q-1/percentile",

@@ -1410,7 +1410,7 @@ components:
         required: [by_ms, former_text]
         properties:
           by_ms: {type: integer}
-          former_text: {type: string, description: The query until then. Empty if those versions are no longer on record.}
+          former_text: {type: string, description: The query until then. Empty if only versions that are no longer on record may have had another filter. CSV leaves those out.}
     Incident:
       type: object
       description: A listing has only the required fields.

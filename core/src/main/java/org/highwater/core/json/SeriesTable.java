@@ -77,11 +77,12 @@ public final class SeriesTable {
 
   /** Adds a last column if the filter was edited, so that a file which is passed on says so. */
   public static List<List<Object>> withEdits(List<List<Object>> table, List<FilterEdit> edits) {
-    if (edits.isEmpty()) {
+    if (edits.stream().noneMatch(FilterEdit::isCertain)) {
       return table;
     }
     String times =
         edits.stream()
+            .filter(FilterEdit::isCertain)
             .map(edit -> Instant.ofEpochMilli(edit.byMs()).toString())
             .collect(Collectors.joining(" "));
     List<List<Object>> rows = new ArrayList<>();

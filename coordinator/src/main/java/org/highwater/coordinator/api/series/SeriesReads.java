@@ -154,10 +154,10 @@ public final class SeriesReads {
       if (byMs <= fromMs || after.isPendingEdit()) {
         continue;
       }
-      if (after.queryVersion() > before.queryVersion() + 1) {
-        edits.add(new FilterEdit(byMs, ""));
-      } else if (!before.query().filter().equals(after.query().filter())) {
+      if (!before.query().filter().equals(after.query().filter())) {
         edits.add(new FilterEdit(byMs, QueryText.print(before.query())));
+      } else if (after.queryVersion() > before.queryVersion() + 1) {
+        edits.add(new FilterEdit(byMs, ""));
       }
     }
     return edits;
