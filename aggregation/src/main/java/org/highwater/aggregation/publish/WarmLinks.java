@@ -32,6 +32,12 @@ public final class WarmLinks {
 
   private static final int UNTIL_MS = 1_000;
 
+  /**
+   * Before the close: after the padding, and before the first counts leave. On a new link the
+   * receiver's window holds the padding back, and BBR would keep that rate for the merge.
+   */
+  private static final int EXPECT_MS = 300;
+
   private final String name;
   private final PeerMesh mesh;
   private final ReportLocations locations;
@@ -52,7 +58,7 @@ public final class WarmLinks {
     long epoch = Epochs.at(nowMs);
     long untilCloseMs = Epochs.closeMs(epoch) - nowMs;
     if (untilCloseMs > FROM_MS
-        || untilCloseMs < UNTIL_MS
+        || epoch == preparedEpoch
         || !locations.isLargeHere(epoch, /* part= */ 0.5)
         || mesh.load() != Load.NORMAL
         || mesh.link().isPaced()) {
@@ -62,12 +68,12 @@ public final class WarmLinks {
         mesh.view().members().stream()
             .filter(peer -> !catalog.siteOf(peer).equals(catalog.siteOf(name)))
             .toList();
-    if (epoch != preparedEpoch) {
+    if (untilCloseMs <= EXPECT_MS) {
       preparedEpoch = epoch;
       far.forEach(mesh::expectMerge);
     }
     for (String peer : far) {
-      if (epoch - warmed.getOrDefault(peer, 0L) >= EVERY_EPOCHS) {
+      if (untilCloseMs >= UNTIL_MS && epoch - warmed.getOrDefault(peer, 0L) >= EVERY_EPOCHS) {
         warmed.put(peer, epoch);
         for (int sent = 0; sent < MESSAGES; sent++) {
           mesh.send(peer, PADDING);

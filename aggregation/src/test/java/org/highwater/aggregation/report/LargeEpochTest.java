@@ -187,6 +187,26 @@ class LargeEpochTest {
     assertThat(paddingBytes(UnaryOperator.identity())).isZero();
   }
 
+  /**
+   * TCP would otherwise keep the rate that it measured while a new link's padding was held back.
+   */
+  @Test
+  void aLinkExpectsTheMergeWellAfterItsPaddingAndBeforeTheFirstCounts() {
+    ReportNodeFixture cluster =
+        largeCluster(member -> member.name().equals("c") ? member.inSite("far") : member);
+    List<Long> expectedMs = new ArrayList<>();
+    cluster.honest.receive(FuzzTargets.HONEST_FRAME);
+    cluster.run(3_000);
+    cluster.onBurstExpected = () -> expectedMs.add(cluster.sinceCloseMs(FuzzTargets.EPOCH + 1));
+    for (int id = 4; id < 24; id++) {
+      sendAMegabyte(cluster, "a", id, FuzzTargets.EPOCH + 1);
+    }
+
+    cluster.run(3_000);
+
+    assertThat(expectedMs).singleElement().matches(ms -> ms > -500 && ms < -250);
+  }
+
   @Test
   void itsNewQueriesNeedNoSecondRoundOfSketches() {
     ReportNodeFixture cluster = largeCluster(UnaryOperator.identity());

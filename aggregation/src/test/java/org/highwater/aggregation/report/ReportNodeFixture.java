@@ -75,6 +75,9 @@ final class ReportNodeFixture implements AnswerLog {
 
   private CompletableFuture<Void> heldCommit = new CompletableFuture<>();
 
+  /** Told whenever a connection is to expect a burst. */
+  Runnable onBurstExpected = () -> {};
+
   /** How many answers have been proposed, dropped or not. */
   int proposedAnswers;
 
@@ -126,6 +129,11 @@ final class ReportNodeFixture implements AnswerLog {
       if (!closed) {
         otherEnd.accept(message);
       }
+    }
+
+    @Override
+    public void expectBurst(long bytesPerSecond) {
+      onBurstExpected.run();
     }
 
     @Override
