@@ -215,7 +215,16 @@ public final class Decoder {
     }
     free(current, awaitsReports);
     startTasks();
-    reserve.growIfNeeded();
+    reserve.growIfNeeded(isClosing(now));
+  }
+
+  /** From the first sort until the last closed epoch's first answers, as far as its rows show. */
+  private boolean isClosing(long now) {
+    long current = Epochs.at(now);
+    EpochRows closed = decoded(current - 1);
+    return Epochs.closeMs(current) - now <= FIRST_SORT_MS
+        || now - Epochs.closeMs(current - 1) < SORT_AGAIN_MS
+        || (closed != null && closed.isMerging());
   }
 
   private static boolean isTimeToSort(long sinceCloseMs, long bytes) {

@@ -7,29 +7,33 @@ import org.highwater.aggregation.work.Workers;
  * a gigabyte in page faults. Once the reserve is empty, the one thread that stores all frames pays
  * that, and falls behind: see journal/runs/storms-on-many-machines.md.
  *
- * <p>The reserve grows while the workers are idle, and on up to half of them when it is about to
- * run out. Used by the thread that owns the workers.
+ * <p>The reserve grows between closes, on a quarter of the workers. Around a close it waits, unless
+ * it is about to run out, when it gets half of them. Used by the thread that owns the workers.
  */
 public final class ReserveGrower {
   private final ChunkPool pool;
   private final Workers workers;
   private int tasksRunning;
+  private boolean isClosing;
 
   public ReserveGrower(ChunkPool pool, Workers workers) {
     this.pool = pool;
     this.workers = workers;
   }
 
-  /** Call it at every tick. */
-  public void growIfNeeded() {
-    growWhileShort();
-    if (workers.isIdle() && pool.lacksReserve()) {
-      grow();
-    }
+  /**
+   * Call it at every tick.
+   *
+   * @param closing whether the workers are needed for an epoch's first answers
+   */
+  public void growIfNeeded(boolean closing) {
+    isClosing = closing;
+    growWhileNeeded();
   }
 
-  private void growWhileShort() {
-    while (2 * tasksRunning < workers.threads() && pool.isReserveShort()) {
+  private void growWhileNeeded() {
+    while ((2 * tasksRunning < workers.threads() && pool.isReserveShort())
+        || (4 * tasksRunning < workers.threads() && !isClosing && pool.lacksReserve())) {
       grow();
     }
   }
@@ -47,7 +51,7 @@ public final class ReserveGrower {
         grown -> {
           tasksRunning--;
           if (grown != null) {
-            growWhileShort();
+            growWhileNeeded();
           }
         });
   }

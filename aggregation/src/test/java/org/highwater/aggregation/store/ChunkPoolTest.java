@@ -34,7 +34,7 @@ class ChunkPoolTest {
   }
 
   @Test
-  void busyWorkersRefillAReserveThatIsRunningOutAndIdleOnesCompleteIt() {
+  void aReserveThatIsRunningOutIsRefilledInACloseAndCompletedAfterIt() {
     Deque<Runnable> tasks = new ArrayDeque<>();
     Workers workers = new Workers(tasks::add, 2, Runnable::run);
     ReserveGrower grower = new ReserveGrower(pool, workers);
@@ -45,13 +45,17 @@ class ChunkPoolTest {
         isShort -> assertThat(isShort).as("by a revision's turn").isFalse());
 
     assertThat(pool.isReserveShort()).isTrue();
-    grower.growIfNeeded();
+    grower.growIfNeeded(/* closing= */ true);
     Stream.generate(tasks::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
     assertThat(pool.isReserveShort()).isFalse();
 
-    grower.growIfNeeded();
-    tasks.remove().run();
-    assertThat(growths()).isEqualTo(1);
+    grower.growIfNeeded(/* closing= */ true);
+    assertThat(tasks).as("tasks of idle workers in a close").isEmpty();
+
+    workers.submit(Workers.Priority.OPEN_EPOCH, () -> true, _ -> {});
+    grower.growIfNeeded(/* closing= */ false);
+    Stream.generate(tasks::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+    assertThat(growths()).isZero();
   }
 
   private void use(int chunks) {
