@@ -76,6 +76,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [Answers from first messages](answers-from-first-messages.md), which were simulated and not built
 - [Sites in the product](sites.md)
 - [Warm links between sites](warm-links.md)
+- [Coupons that leave before the close](sets-ahead.md)
 - [Round trips of up to 300 ms](long-round-trips.md)
 - [Not waiting for slow switches](slow-switches.md)
 - [Revisions that build on the first merge](cheap-revisions.md)

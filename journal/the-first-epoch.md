@@ -45,3 +45,20 @@ So **cold code costs the workers no extra processor time.** The existing warm-up
 
 `b6d5107d` had [higher thresholds for the compiler](short-of-processors.md#the-coordinators-thresholds-were-taken-back), in coordinators and in players. They left ingest unoptimised for longer, which makes them our suspect for the regression. Coordinators have had the default again since `091a7f3a`.
 Three pairs of runs with and without them, on a quiet machine, would settle that. Players now note when they seal, so `lab timeline` tells a late seal from one that is read late.
+
+## Three later findings
+
+They are from the first epoch of 4,000 real switches in three sites, which took 2,245 ms.
+
+**A slow link** cost about 300 ms, and [is fixed](warm-links.md#the-padding-spoilt-the-first-epoch).
+
+**New memory** was 39% of the workers' samples. That is the reserve's growth, which ran mostly in the second before and the second after each close, for eight epochs, while a lagging switch kept them all open.
+It grew by 4 MB a tick, and only when every worker was idle, so it fell behind between closes and became urgent at the next. It now grows on a quarter of the workers between closes, and around a close only if it is about to run out.
+In the first merge itself it took about half a core of eight, so it explains little of that epoch. The gain was not measured. Touching the whole pool at the start would cost every small cluster gigabytes.
+
+**Streams that were 700 to 1,000 ms late** were blamed on followers, but the leader's own was as late, and the quickest was a follower's. It was the one in the observer's site.
+The observer read all 495 queries, 1 MB an epoch, from each coordinator, and its four connections to other sites delivered about 80 kB a round trip while they were new. The later 60 to 90 ms are the way to the observer, and for one site the commit's notice too.
+A toy with no Highwater in it took 689, 207 and 186 ms for three such bursts on a new connection of 90 ms, and 577, 108 and 93 with packets of 1,500 bytes.
+The benchmark's 200 streams were all on the coordinator in their own site, as `CoordinatorOrder` chooses, and did not see it. Nothing was changed. A client with no coordinator in its site, which follows hundreds of queries, pays this once on each connection. Compressing streams would save about two round trips of it.
+
+Guessed sketches for a whole new mix were not built. They would save two trips only if every guess of a group suited, and would send up to 32 MB.

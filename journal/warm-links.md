@@ -54,3 +54,17 @@ So four pairs of small VMs with busy cores sent 8.5 MB, and 0.5 MB more 110 ms l
 
 This toy flatters the first row, since one write on an otherwise idle connection gives BBR a true rate and spares it most probes. It shows that a restart needs a limit, and that the trickle gains nothing.
 `WarmLinks` now restarts BBR before each close of a large epoch, and limits it to the last epoch's bytes in one round trip, or 1 Gbit/s if that is more. Choosing CUBIC until a link shows loss was not built: the first loss would cost seconds.
+
+## The padding spoilt the first epoch
+
+In the first large epoch of a run with 4,000 real switches, one trip of 6 MB took 452 ms. The first reading was that the link had not been padded. Its counters say that it had: 3.15 MB, of which the receiver's window held back 692 ms.
+BBR took that pause in growth for the link's capacity, left its start-up at 70 Mbit/s, and paced the merge at that. `WarmLinks` restarted BBR *before* the padding, 1.5 s ahead of the close. It now does so after it, 300 ms ahead, which is also just before [the first counts](sets-ahead.md) leave.
+
+A toy with a delay line of 90 ms and the package's settings sent the padding on a new connection, some sketches, and then 6.2 MB. The two orders took turns, on a machine at a load of 45 to 70.
+
+| largest packet | restart before the padding, ms | after it |
+| --- | --- | --- |
+| 60,000 bytes, as in that run | 137 to 154 eight times, **380 and 482** | 142 to 150, ten times |
+| 1,500 | 182 to 197 | 180 to 207 |
+
+So the fault needs large packets, with which the receiver's window grows unevenly. We did not try 9,000.

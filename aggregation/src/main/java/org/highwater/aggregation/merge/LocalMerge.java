@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -167,6 +168,33 @@ public final class LocalMerge implements AutoCloseable {
     workAt(Epochs.DEADLINE_MS);
     participants.forEach(each -> each.precombiner.start(epoch));
     workAt(Epochs.DEADLINE_MS);
+  }
+
+  /** Sends those coupons to their reducers, for a standing merge that is then withdrawn. */
+  public void sendSetsAhead() {
+    MergeRequest.Builder request =
+        MergeRequest.newBuilder().setEpoch(epoch).setAwaited(ByteString.EMPTY);
+    request.addAllGuesses(
+        participants.getFirst().guessScans(epoch, catalog.plan().activeIn(epoch)));
+    for (int i = 0; i < participants.size(); i++) {
+      request.addParticipants(Integer.toString(i)).addSwitches(ByteString.EMPTY);
+    }
+    MergeMessage.Builder message = MergeMessage.newBuilder().setMerge(random.nextLong());
+    sinceCloseMs = -1;
+    for (MergeDispatcher each : participants) {
+      each.onMessage(message.setRequest(request).build());
+      each.sendSetsAhead();
+      each.onMessage(message.setEnd(true).build());
+    }
+    sinceCloseMs = 0;
+    while (!events.isEmpty()) {
+      nextEvent().run();
+    }
+  }
+
+  /** As if they had been lost on the way to that participant. */
+  void loseSetsAhead(int participant) {
+    participants.get(participant).setsAhead.expire(Long.MAX_VALUE);
   }
 
   private void workAt(int ms) {

@@ -321,7 +321,7 @@ final class Merge {
   }
 
   String reducerOf(int group, int shard) {
-    return turns.at(request.getEpoch() + group + shard);
+    return turns.reducerOf(request.getEpoch(), group, shard);
   }
 
   /** The memory that a query's pane may take; 0 if it has none. Workers call it. */
@@ -418,6 +418,16 @@ final class Merge {
   /** The same for those that it sends before it knows the candidates. */
   long ownEarlyBatch() {
     return ownBatch() + participants().size();
+  }
+
+  /**
+   * The same for those that a participant sends before it has begun a merge.
+   *
+   * @param number different for each
+   */
+  static long batchAhead(long merge, MergeRequest request, String participant, long number) {
+    List<String> all = request.getParticipantsList();
+    return merge + all.indexOf(participant) + (2 + number) * all.size();
   }
 
   KeptCounts.Place placeOf(Scan scan, int partition) {

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.kept.KeptCounts;
+import org.highwater.aggregation.kept.SetsAhead;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.sketch.ScanGuesses;
 import org.highwater.aggregation.window.Windows;
@@ -145,13 +146,14 @@ public final class MergeDispatcher {
 
     Reducer reducer(int group, int shard) {
       return reducers.computeIfAbsent(
-          new Shard(group, shard), unused -> new Reducer(merge, group, shard, kept));
+          new Shard(group, shard), unused -> new Reducer(merge, group, shard, kept, setsAhead));
     }
   }
 
   private record Shard(int group, int index) {}
 
   final Precombiner precombiner;
+  final SetsAhead setsAhead = new SetsAhead();
 
   final KeptCounts kept = new KeptCounts();
   private final ScanGuesses guesses = new ScanGuesses();
@@ -180,6 +182,10 @@ public final class MergeDispatcher {
 
   /** Takes any step but those that go to the initiator. */
   public void onMessage(MergeMessage message) {
+    if (message.hasSetAhead()) {
+      setsAhead.add(message.getSetAhead());
+      return;
+    }
     long id = message.getMerge();
     if (startedMs.putIfAbsent(id, host.clock().monotonicMs()) == null) {
       pending.put(id, new PendingMerge(host));
@@ -304,8 +310,25 @@ public final class MergeDispatcher {
       windowQueues.values().forEach(queue -> queue.tick(merging::contains, now));
     }
     precombiner.tick();
-    kept.expire(Epochs.at(host.clusterTimeMs().getAsLong()));
+    long open = Epochs.at(host.clusterTimeMs().getAsLong());
+    kept.expire(open);
+    setsAhead.expire(open);
     pollScanners();
+  }
+
+  /**
+   * Sends the sets that have been combined for the open epoch, if its standing merge is known.
+   * After the close they wait, or the sketches would queue behind them.
+   */
+  public void sendSetsAhead() {
+    long open = Epochs.at(host.clusterTimeMs().getAsLong());
+    pending.forEach(
+        (id, waiting) -> {
+          MergeRequest request = waiting.request();
+          if (request != null && request.getEpoch() == open) {
+            precombiner.sendAhead(id, request);
+          }
+        });
   }
 
   private void pollScanners() {

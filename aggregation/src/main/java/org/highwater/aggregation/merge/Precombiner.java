@@ -2,25 +2,34 @@ package org.highwater.aggregation.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.highwater.aggregation.rows.Buckets;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.MeasurementRows;
 import org.highwater.aggregation.sketch.ScanGuesses;
+import org.highwater.aggregation.sketch.Shards;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.MergeMessage;
+import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
+import org.highwater.wire.message.SetAhead;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the {@link ReadySets} of an epoch's large distinct counts just before the close, by when
  * nine tenths of their pairs have come. It expects each to be scanned as it was in the last merge.
- * Used by one thread, unless a method says otherwise.
+ * They are most of a merge's bytes, so it also sends them to their likely reducers: see
+ * journal/sets-ahead.md. Used by one thread, unless a method says otherwise.
  */
 final class Precombiner {
   /** Before the close. The decoder has sorted the rows by then, and this takes 50 to 150 ms. */
@@ -46,6 +55,11 @@ final class Precombiner {
   private final Map<Long, LastScan> lastScans = new TreeMap<>();
 
   private final Map<EpochRows, Map<Place, ReadySets>> made = new ConcurrentHashMap<>();
+
+  /** Whether a worker has made sets since the last ones were sent. */
+  private final AtomicBoolean hasUnsent = new AtomicBoolean();
+
+  private long batchesSent;
   private long startedEpoch;
 
   Precombiner(MergeDispatcher.Host host) {
@@ -118,9 +132,58 @@ final class Precombiner {
                       new Place(last.measurement().id(), partition),
                       new ReadySets(
                           epoch, rows, guess, partition, last.share(), last.secretSeed()));
+                  hasUnsent.set(true);
                 }
               });
     }
+  }
+
+  /** Sends the sets that have not left yet to those who would reduce them in that merge. */
+  void sendAhead(long merge, MergeRequest request) {
+    EpochRows rows = host.decoder().decoded(request.getEpoch());
+    if (rows == null || !hasUnsent.getAndSet(false)) {
+      return;
+    }
+    Map<Long, Long> measurements = new HashMap<>();
+    host.log()
+        .catalog()
+        .plan()
+        .activeIn(request.getEpoch())
+        .forEach(query -> measurements.put(query.number(), query.measurement().id()));
+    WeightedTurns turns =
+        new WeightedTurns(request.getParticipantsList(), request.getWeightsList());
+    for (int group = 0; group < request.getGuessesCount(); group++) {
+      Scans guess = request.getGuesses(group);
+      for (Scan scan : guess.getScansList()) {
+        for (int partition = 0; partition < scan.getPartitions(); partition++) {
+          Place place = new Place(measurements.getOrDefault(scan.getQuery(), -1L), partition);
+          ReadySets sets = made.getOrDefault(rows, Map.of()).get(place);
+          if (sets != null && !sets.wereSent() && sets.haveShapeOf(scan)) {
+            String reducer =
+                turns.reducerOf(request.getEpoch(), group, Shards.shardOf(guess, scan, partition));
+            send(merge, request, reducer, place, sets);
+          }
+        }
+      }
+    }
+  }
+
+  private void send(long merge, MergeRequest request, String reducer, Place place, ReadySets sets) {
+    Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
+    for (ByteString data : sets.sets()) {
+      long batch = Merge.batchAhead(merge, request, host.name(), batchesSent++);
+      batches.put(batch, List.of(data));
+      SetAhead.Builder set =
+          SetAhead.newBuilder()
+              .setEpoch(request.getEpoch())
+              .setMeasurement(place.measurement())
+              .setPartition(place.partition())
+              .setBatch(batch)
+              .setData(data);
+      host.transport()
+          .send(reducer, MergeMessage.newBuilder().setMerge(merge).setSetAhead(set).build());
+    }
+    sets.markSent(reducer, batches);
   }
 
   boolean hasSetsOf(EpochRows rows) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.pages.Lane;
 import org.highwater.aggregation.rows.Buckets;
@@ -15,11 +16,12 @@ import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.wire.message.Scan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@linkplain CouponSets sets} of one partition's buckets that are likely to be candidates,
  * written before the close. A merge sends them as they are, and reads only the other candidates and
- * the newer rows. Immutable.
+ * the newer rows. The sets never change, and any thread may use them.
  *
  * <p>A wrong guess changes no answer. A key that is no candidate has too few coupons to be listed,
  * whichever of them are sent. And a row may be read both times: a second coupon adds nothing, and
@@ -53,6 +55,10 @@ final class ReadySets {
 
   private final IntArrayList starts = IntArrayList.of(0);
   private boolean hadRoom = true;
+
+  private record Sent(String reducer, Map<Long, List<ByteString>> batches) {}
+
+  private volatile @Nullable Sent sent;
 
   /**
    * @param guess the scan that is expected
@@ -99,11 +105,16 @@ final class ReadySets {
    * they lack.
    */
   boolean suit(Scan scan, Senders counted) {
-    return hadRoom
-        && scan.getPartitions() == guess.getPartitions()
-        && scan.getBuckets() == guess.getBuckets()
+    return haveShapeOf(scan)
         && scan.getLevel() >= guess.getLevel()
         && counted.countsAllBelow(nextSender);
+  }
+
+  /** The part of {@link #suit} that is known before the close. */
+  boolean haveShapeOf(Scan scan) {
+    return hadRoom
+        && scan.getPartitions() == guess.getPartitions()
+        && scan.getBuckets() == guess.getBuckets();
   }
 
   /** A new set of the buckets of which the sets have rows. */
@@ -113,6 +124,23 @@ final class ReadySets {
 
   List<ByteString> sets() {
     return sets;
+  }
+
+  boolean wereSent() {
+    return sent != null;
+  }
+
+  /**
+   * @param batches by id, all of the sets
+   */
+  void markSent(String reducer, Map<Long, List<ByteString>> batches) {
+    sent = new Sent(reducer, batches);
+  }
+
+  /** By id, the batches in which they were sent to that reducer before the close: all or none. */
+  Map<Long, List<ByteString>> batchesSentTo(String reducer) {
+    Sent known = sent;
+    return known != null && known.reducer().equals(reducer) ? known.batches() : Map.of();
   }
 
   /** Writes the sets of what those lack, for some of the senders. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.kept.KeptCounts;
+import org.highwater.aggregation.kept.SetsAhead;
 import org.highwater.aggregation.sketch.Shards;
 import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.window.PaneWriter;
@@ -40,8 +41,9 @@ final class Reducer {
   private final int group;
   private final int shard;
   private final KeptCounts kept;
+  private final SetsAhead ahead;
 
-  /** By scan, the batches of earlier merges that the scanners were told not to send again. */
+  /** By scan, the batches from before this merge that the scanners were told not to send again. */
   private final Map<Integer, Map<Long, List<ByteString>>> held = new ConcurrentHashMap<>();
 
   /** By id and scan, the batches that came before the candidates were known. */
@@ -56,8 +58,9 @@ final class Reducer {
   /** Null until it arrives. A quicker participant's sketches can come first. */
   private @Nullable Scans request;
 
-  Reducer(Merge merge, int group, int shard, KeptCounts kept) {
+  Reducer(Merge merge, int group, int shard, KeptCounts kept, SetsAhead ahead) {
     this.kept = kept;
+    this.ahead = ahead;
     this.merge = merge;
     this.group = group;
     this.shard = shard;
@@ -134,7 +137,9 @@ final class Reducer {
   private DividedTask<Part.Builder> candidatesOf(int index, List<Part> sketches) {
     Scan scan = requireNonNull(request).getScans(index);
     List<byte[]> data = sketches.stream().map(part -> part.getData().toByteArray()).toList();
-    Map<Long, List<ByteString>> batches = kept.received(merge.rows, placeOf(scan));
+    Map<Long, List<ByteString>> batches =
+        new LinkedHashMap<>(kept.received(merge.rows, placeOf(scan)));
+    batches.putAll(ahead.of(merge.request.getEpoch(), placeOf(scan)));
     held.put(index, batches);
     return DividedTask.done(
         Part.newBuilder()
@@ -147,9 +152,8 @@ final class Reducer {
     Map<Long, List<ByteString>> batches = new LinkedHashMap<>();
     for (Part part : counts) {
       for (long id : part.getHeldBatchesList()) {
-        List<ByteString> ofEarlierMerge = requireNonNull(held.get(index)).get(id);
-        batches.put(
-            id, requireNonNull(early.getOrDefault(new EarlyBatch(id, index), ofEarlierMerge)));
+        List<ByteString> offered = requireNonNull(held.get(index)).get(id);
+        batches.put(id, requireNonNull(early.getOrDefault(new EarlyBatch(id, index), offered)));
       }
       if (part.getHeldBatchesCount() == 0) {
         batches.computeIfAbsent(part.getBatch(), _ -> new ArrayList<>()).add(part.getData());

@@ -159,12 +159,21 @@ final class RowScan {
   /** The same. It reads fewer rows if the sets that were made ahead suit the scan. */
   DividedTask<List<ByteString>> count(
       Scan scan, int partition, long[] candidates, @Nullable ReadySets made) {
+    ReadySets ready = made != null && made.suit(scan, senders) ? made : null;
+    List<ByteString> readySets =
+        ready == null || BitSet.valueOf(candidates).isEmpty() ? List.of() : ready.sets();
+    return countBeyond(scan, partition, candidates, ready)
+        .then(rest -> Stream.concat(readySets.stream(), rest.stream()).toList());
+  }
+
+  /** The same without those sets, which must suit the scan. */
+  DividedTask<List<ByteString>> countBeyond(
+      Scan scan, int partition, long[] candidates, @Nullable ReadySets ready) {
     BitSet chosen = BitSet.valueOf(candidates);
     if (chosen.isEmpty()) {
       return DividedTask.done(List.of());
     }
     Buckets buckets = new Buckets(partition, scan.getPartitions(), scan.getBuckets());
-    ReadySets ready = made != null && made.suit(scan, senders) ? made : null;
     int count = piecesOf(rows, buckets, scan.getLevel());
     List<Supplier<List<ByteString>>> pieces = new ArrayList<>();
     for (int each = 0; each < count; each++) {
@@ -178,11 +187,7 @@ final class RowScan {
             return countFrom(0, scan, buckets, chosen, share);
           });
     }
-    List<ByteString> readySets = ready == null ? List.of() : ready.sets();
-    return DividedTask.of(
-        pieces,
-        counts ->
-            Stream.concat(readySets.stream(), counts.stream().flatMap(List::stream)).toList());
+    return DividedTask.of(pieces, counts -> counts.stream().flatMap(List::stream).toList());
   }
 
   /** The same for only what earlier merges have not counted, in these buckets. */

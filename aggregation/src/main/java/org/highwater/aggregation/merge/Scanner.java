@@ -326,8 +326,8 @@ final class Scanner {
   }
 
   /**
-   * Counts the buckets that are heavy here while the sketch is on its way. They have most of the
-   * bytes, which then cross the links while the reducer finds the candidates, and not afterwards.
+   * Counts the buckets that are heavy here while the sketch is on its way. What has not left before
+   * the close then crosses the links while the reducer finds the candidates.
    */
   private void sendEarlyCounts(int group, Scans guess, int shard) {
     CompletableFuture<Void> sent = new CompletableFuture<>();
@@ -352,13 +352,17 @@ final class Scanner {
       if (partition < guess.getScans(index).getPartitions()) {
         Scan scan = guess.getScans(index);
         ScanPartition place = new ScanPartition(group, index, partition);
-        parts.add(merge.builtPartsOf(index, () -> countEarly(atOwnLevelIfGuessed(scan), place)));
+        parts.add(
+            merge.builtPartsOf(
+                index,
+                () -> countEarly(atOwnLevelIfGuessed(scan), place, merge.reducerOf(group, shard))));
       }
     }
     return parts;
   }
 
-  private DividedTask<List<Part.Builder>> countEarly(Scan scan, ScanPartition place) {
+  private DividedTask<List<Part.Builder>> countEarly(
+      Scan scan, ScanPartition place, String reducer) {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     RowScan rows = rowsOf(scan);
     ReadySets ready = precombiner.setsOf(merge.rows, measurement, place.partition());
@@ -370,13 +374,20 @@ final class Scanner {
     RowMark mark = RowMark.set(merge.rows, measurement);
     BitSet likely = ready.buckets();
     long[] bits = Arrays.copyOf(likely.toLongArray(), scan.getBuckets() / Long.SIZE);
-    return rows.count(scan, place.partition(), bits, ready)
+    Map<Long, List<ByteString>> ahead = ready.batchesSentTo(reducer);
+    return (ahead.isEmpty()
+            ? rows.count(scan, place.partition(), bits, ready)
+            : rows.countBeyond(scan, place.partition(), bits, ready))
         .then(
             sets -> {
+              Map<Long, List<ByteString>> batches = new LinkedHashMap<>(ahead);
               if (!sets.isEmpty()) {
-                Map<Long, List<ByteString>> batch = Map.of(merge.ownEarlyBatch(), sets);
+                batches.put(merge.ownEarlyBatch(), sets);
+              }
+              if (!batches.isEmpty()) {
                 earlyCounts.put(
-                    place, new SentCounts(scan, rows.senders(), likely, new BitSet(), mark, batch));
+                    place,
+                    new SentCounts(scan, rows.senders(), likely, new BitSet(), mark, batches));
               }
               return SentCounts.partsOf(merge.ownEarlyBatch(), sets);
             });

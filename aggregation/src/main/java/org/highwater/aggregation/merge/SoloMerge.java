@@ -20,6 +20,7 @@ import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.Totals;
 import org.highwater.aggregation.kept.KeptCounts;
+import org.highwater.aggregation.kept.SetsAhead;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.sketch.Sketch;
 import org.highwater.aggregation.store.Contribution;
@@ -307,7 +308,7 @@ public final class SoloMerge {
     Function<List<ByteString>, Outcome> reduce =
         counts ->
             Outcome.after(
-                new Reducer(merge, 0, 0, new KeptCounts())
+                new Reducer(merge, 0, 0, new KeptCounts(), new SetsAhead())
                     .totals(scan, counts.stream().map(ByteString::toByteArray).toList()),
                 answer);
     byte[] sketch = rows.sketch(scan, 0).toByteArray();

@@ -32,6 +32,10 @@ final class WeightedTurns {
     }
   }
 
+  String reducerOf(long epoch, int group, int shard) {
+    return at(epoch + group + shard);
+  }
+
   String at(long turn) {
     return order.get(Math.floorMod(turn, order.size()));
   }

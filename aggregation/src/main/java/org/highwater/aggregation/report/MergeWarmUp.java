@@ -170,6 +170,7 @@ public final class MergeWarmUp {
             merge.merge();
             merge.forgetAnswers();
             merge.sortAhead();
+            merge.sendSetsAhead();
           }
         }
         if (round % 3 == 0) {

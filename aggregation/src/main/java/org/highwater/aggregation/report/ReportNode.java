@@ -341,6 +341,9 @@ public final class ReportNode {
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan(), watermark::awaitsReports);
       merges.tick();
+      if (!mesh.areLinksPaced() && !mesh.link().isPaced()) {
+        merges.sendSetsAhead();
+      }
       if (!watermark.isClosing(time.nowMs())) {
         windows.tick(catalog.plan(), workers, now);
       }

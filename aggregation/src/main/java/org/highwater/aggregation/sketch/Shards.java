@@ -30,6 +30,11 @@ public final class Shards {
     return dealt;
   }
 
+  /** The shard that has a partition of a guessed scan. */
+  public static int shardOf(Scans guess, Scan scan, int partition) {
+    return (scan.getFirstShard() + partition) % guess.getGuessedShards();
+  }
+
   /** Which of the scan's partitions the shard has; beyond the last if it has none. */
   public static int partitionIn(Scans all, Scan scan, int shard) {
     boolean isGuessed = scan.getGuessedCutoff() > 0;

@@ -170,6 +170,35 @@ class MergeTest {
     assertThat(sent.early()).isGreaterThan(sent.all() * 3 / 4);
   }
 
+  @Example
+  void couponsThatLeftBeforeTheCloseAreNotSentAgain() {
+    assertThat(checkWithLateCoupons(1, MergeTest::sendSetsAhead).all())
+        .isLessThan(checkWithLateCoupons(1, LocalMerge::sortAhead).all() / 4);
+  }
+
+  @Example
+  void couponsThatWereLostBeforeTheCloseAreSentWithTheCounts() {
+    assertThat(checkWithLateCoupons(1, MergeTest::sendSetsAheadAndLoseSome).all())
+        .isGreaterThan(2 * checkWithLateCoupons(1, MergeTest::sendSetsAhead).all());
+  }
+
+  @Property(tries = 8, seed = "1")
+  @Tag("slow")
+  void sendingCouponsAheadChangesNoAnswer(@ForAll long seed) {
+    checkWithLateCoupons(seed, MergeTest::sendSetsAhead);
+    checkWithLateCoupons(seed, MergeTest::sendSetsAheadAndLoseSome);
+  }
+
+  private static void sendSetsAhead(LocalMerge merge) {
+    merge.sortAhead();
+    merge.sendSetsAhead();
+  }
+
+  private static void sendSetsAheadAndLoseSome(LocalMerge merge) {
+    sendSetsAhead(merge);
+    merge.loseSetsAhead(0);
+  }
+
   private record CountBytes(long early, long all) {}
 
   /** Returns the bytes of the counts in the merge of all switches. */
