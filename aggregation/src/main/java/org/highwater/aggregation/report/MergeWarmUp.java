@@ -14,6 +14,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.json.AnswerJson;
@@ -46,6 +47,12 @@ public final class MergeWarmUp {
 
   /** A smaller fleet's first merge is quick enough without more. */
   private static final int LARGE_FLEET = 1_000;
+
+  /**
+   * Two epochs' frames and rows of a switch that counts the standard mix on a carrier's traffic.
+   * See journal/a-switch-by-itself.md.
+   */
+  private static final long FIRST_BYTES_A_SWITCH = 2 << 20;
 
   /** Idle switches' reports take less than this. */
   private static final int IDLE_BYTES = 16 << 20;
@@ -131,6 +138,19 @@ public final class MergeWarmUp {
                     ChunkPool.offHeap(reports.limitBytes() / 2),
                     Runnable::run,
                     1));
+  }
+
+  /**
+   * The memory that this coordinator should have touched before a large fleet's first reports. A
+   * pool's reserve follows what has been used, so the first epochs would take all their page faults
+   * as they decode.
+   */
+  static long firstEpochsBytes(Catalog catalog, String coordinator) {
+    List<Member> aggregators = catalog.aggregators();
+    return catalog.enrolled().size() >= LARGE_FLEET
+            && aggregators.stream().anyMatch(each -> each.name().equals(coordinator))
+        ? FIRST_BYTES_A_SWITCH * catalog.enrolled().size() / aggregators.size()
+        : 0;
   }
 
   private static long budgetMs() {

@@ -68,6 +68,7 @@ public final class ReportPath implements AutoCloseable {
   private final Clock clock;
   private final ReportNode node;
   private final AnswerLog log;
+  private final String name;
   private final ChunkPool pool;
   private boolean knowsFleet;
   private final TlsPort switchPort;
@@ -84,6 +85,7 @@ public final class ReportPath implements AutoCloseable {
     workers =
         Executors.newFixedThreadPool(workerThreads(), new DefaultThreadFactory("merge", true));
     this.log = log;
+    name = settings.name();
     pool = ChunkPool.offHeap(Runtime.getRuntime().maxMemory() / 2);
     MergeWarmUp.run(pool, workers, workerThreads(), clock);
     Supplier<SslContext> tls = settings.credentials().clientContexts();
@@ -160,6 +162,7 @@ public final class ReportPath implements AutoCloseable {
     // A new cluster enrols its switches a moment after it has formed.
     if (!knowsFleet && log.caughtUp() && !log.catalog().enrolled().isEmpty()) {
       knowsFleet = true;
+      pool.expect(MergeWarmUp.firstEpochsBytes(log.catalog(), name));
       MergeWarmUp.continueFor(log.catalog(), pool, clock);
     }
   }

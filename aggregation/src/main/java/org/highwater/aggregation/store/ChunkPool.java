@@ -32,6 +32,7 @@ public final class ChunkPool {
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private long usedChunks;
   private long mostUsedChunks;
+  private long expectedChunks;
 
   /** On the heap, for a pool that does not last as long as its process. */
   public ChunkPool(long limitBytes) {
@@ -69,10 +70,17 @@ public final class ChunkPool {
     return allocator.apply(CHUNK_BYTES).order(ByteOrder.nativeOrder());
   }
 
+  /**
+   * Asks for a reserve of this much before any of it has been used, up to a quarter of the limit.
+   */
+  public synchronized void expect(long bytes) {
+    expectedChunks = Math.min(bytes / CHUNK_BYTES, maxChunks / 4);
+  }
+
   /** Whether {@link #growReserve} should be called when there is time. */
   synchronized boolean lacksReserve() {
     return usedChunks + free.size() + CHUNKS_PER_GROWTH
-        <= Math.min(maxReserved, RESERVE_FACTOR * mostUsedChunks);
+        <= Math.min(maxReserved, Math.max(expectedChunks, RESERVE_FACTOR * mostUsedChunks));
   }
 
   /** Whether the reserve is about to run out, so that growing it cannot wait. */

@@ -25,6 +25,16 @@ class ChunkPoolTest {
   }
 
   @Test
+  void anUnusedPoolGrowsToWhatIsExpectedButNotBeyondAQuarterOfItsLimit() {
+    assertThat(growths()).isZero();
+    pool.expect(32L * ChunkPool.CHUNK_BYTES);
+    assertThat(growths()).isEqualTo(1);
+    pool.expect(pool.limitBytes());
+    assertThat(growths()).isEqualTo(1);
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
   void theReserveTakesNothingFromTheLimit() {
     use(64);
     growths();
