@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameHead;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A file is its frames in order, each after its length and a CRC-32C. That covers the format,
  * the switch, the cluster and the file's name too, so a file of any other origin reads as damaged.
- * Nothing is synced: a file outlasts its process, and a loss of power only if the kernel had
- * written it.
+ * A file outlasts its process, and once it is synced a loss of power too.
  */
 final class ReportFolder {
   /** Raise it when frames change in a way that a coordinator could misread. */
@@ -105,8 +105,8 @@ final class ReportFolder {
     Files.write(folder.resolve(name.toString()), record.array(), CREATE, APPEND);
   }
 
-  /** Every frame of a whole report that was made for this cluster, or else none. */
-  List<byte[]> read(Name name, String cluster) throws IOException {
+  /** Every frame of a whole report that was made for these clusters, or else none. */
+  List<byte[]> read(Name name, List<String> clusters) throws IOException {
     ByteBuffer rest = ByteBuffer.wrap(Files.readAllBytes(folder.resolve(name.toString())));
     List<byte[]> frames = new ArrayList<>();
     while (rest.remaining() > HEAD_BYTES) {
@@ -117,7 +117,7 @@ final class ReportFolder {
       }
       byte[] frame = new byte[length];
       rest.get(frame);
-      if (checksum != checksum(name, cluster, frame)) {
+      if (clusters.stream().noneMatch(cluster -> checksum == checksum(name, cluster, frame))) {
         break;
       }
       FrameHead head = FrameHead.read(frame);
@@ -131,6 +131,11 @@ final class ReportFolder {
       }
     }
     return List.of();
+  }
+
+  void sync(Name name) throws IOException {
+    DurableFiles.sync(folder.resolve(name.toString()));
+    DurableFiles.sync(folder);
   }
 
   void delete(Name name) throws IOException {

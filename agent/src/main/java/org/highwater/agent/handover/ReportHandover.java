@@ -55,6 +55,9 @@ public final class ReportHandover {
     /** Empty until the switch works for one. */
     String cluster();
 
+    /** Those that its cluster carries on from, as after a change of the voters. */
+    List<String> formerClusters();
+
     /** The cluster's; 0 until it is known. */
     int wireVersion();
 
@@ -63,6 +66,9 @@ public final class ReportHandover {
 
     /** Whether the send buffer has frames of that epoch. */
     boolean holds(long epoch);
+
+    /** Whether it has a report of that epoch which no answer has. */
+    boolean isUnanswered(long epoch);
 
     /** Whether the send buffer can take an old frame now. */
     boolean hasRoom();
@@ -74,6 +80,16 @@ public final class ReportHandover {
         @Override
         public String cluster() {
           return uplink.cluster();
+        }
+
+        @Override
+        public List<String> formerClusters() {
+          return uplink.formerClusters();
+        }
+
+        @Override
+        public boolean isUnanswered(long epoch) {
+          return uplink.isUnanswered(epoch);
         }
 
         @Override
@@ -126,6 +142,9 @@ public final class ReportHandover {
   private @Nullable CompletableFuture<Deque<byte[]>> reading;
 
   private long lastDoubtfulEpoch;
+
+  /** Reports up to this epoch have been synced, if they needed it. */
+  private long syncedEpoch;
 
   /** Only the disk's thread touches it, after the start. */
   private boolean hasWarned;
@@ -189,6 +208,7 @@ public final class ReportHandover {
     Name name = new Name(epoch, incarnation);
     if (!buffered.contains(name)) {
       deleteBuffered(each -> !outlet.holds(each.epoch()));
+      syncUndelivered(epoch);
       buffered.add(name);
     }
     unwrittenBytes.addAndGet(frame.length);
@@ -205,6 +225,22 @@ public final class ReportHandover {
         });
   }
 
+  /**
+   * A report that is in no answer a whole epoch after its close is waiting out some fault, so it
+   * must outlast a loss of power too. A healthy switch syncs nothing.
+   */
+  private void syncUndelivered(long openEpoch) {
+    for (Name name : buffered) {
+      if (name.epoch() > syncedEpoch
+          && name.epoch() < openEpoch - 1
+          && outlet.isUnanswered(name.epoch())) {
+        events.count("reports_synced");
+        onDisk(() -> folder.sync(name));
+      }
+    }
+    syncedEpoch = openEpoch - 2;
+  }
+
   /** Moves inherited frames into the send buffer, and says whether it should be called soon. */
   public boolean poll() {
     String cluster = outlet.cluster();
@@ -214,7 +250,9 @@ public final class ReportHandover {
     }
     Name name = inherited.getFirst();
     if (reading == null) {
-      reading = CompletableFuture.supplyAsync(() -> read(name, cluster), disk);
+      List<String> clusters = new ArrayList<>(List.of(cluster));
+      clusters.addAll(outlet.formerClusters());
+      reading = CompletableFuture.supplyAsync(() -> read(name, clusters), disk);
     }
     if (!reading.isDone()) {
       return true;
@@ -232,9 +270,9 @@ public final class ReportHandover {
     return true;
   }
 
-  private Deque<byte[]> read(Name name, String cluster) {
+  private Deque<byte[]> read(Name name, List<String> clusters) {
     Deque<byte[]> frames = new ArrayDeque<>();
-    attempt(() -> frames.addAll(folder.read(name, cluster)));
+    attempt(() -> frames.addAll(folder.read(name, clusters)));
     return frames;
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import java.util.List;
 import java.util.Optional;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.Greeting;
@@ -22,6 +23,7 @@ final class ClusterChoice {
   /** The newest that its cluster has stated. */
   private int wireVersion;
 
+  private List<String> predecessors = List.of();
   private long servedMs = Long.MIN_VALUE / 2;
   private Optional<String> other = Optional.empty();
 
@@ -36,6 +38,8 @@ final class ClusterChoice {
             || sender.getPredecessorsList().contains(cluster);
     if (cluster.equals(sender.getCluster())) {
       wireVersion = Math.max(wireVersion, sender.getWireVersion());
+      predecessors =
+          sender.getPredecessorsCount() > 0 ? sender.getPredecessorsList() : predecessors;
     }
     if (serving && isOwn) {
       servedMs = nowMs;
@@ -48,6 +52,11 @@ final class ClusterChoice {
 
   String current() {
     return cluster;
+  }
+
+  /** The clusters that its own carries on from, with their plan. */
+  List<String> predecessors() {
+    return predecessors;
   }
 
   int wireVersion() {
@@ -71,6 +80,7 @@ final class ClusterChoice {
     if (next.isPresent()) {
       cluster = next.get();
       wireVersion = 0;
+      predecessors = List.of();
       servedMs = nowMs;
     }
     return next;

@@ -272,6 +272,11 @@ final class SendBuffer {
     return null;
   }
 
+  boolean isUnanswered(long epoch) {
+    Held held = epochs.get(epoch);
+    return held != null && !held.partial && !held.answered;
+  }
+
   /** Sent or not; 0 if the epoch is not held. */
   int bytesOf(long epoch) {
     Held held = epochs.get(epoch);

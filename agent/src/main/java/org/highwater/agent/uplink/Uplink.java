@@ -215,6 +215,16 @@ public final class Uplink implements Connection.Listener {
     return cluster.current();
   }
 
+  /** Those that its cluster carries on from. They are known once its wire version is. */
+  public List<String> formerClusters() {
+    return cluster.predecessors();
+  }
+
+  /** Whether it has a report of that epoch which, as far as it knows, no answer has. */
+  public boolean isUnanswered(long epoch) {
+    return buffer.isUnanswered(epoch);
+  }
+
   /** That of its cluster; 0 until it is known. */
   public int wireVersion() {
     return cluster.wireVersion();

@@ -37,6 +37,8 @@ class ReportHandoverTest {
     final ReportHandover handover;
     String cluster = "ours";
     int wireVersion = WireVersion.newest();
+    List<String> formerClusters = List.of();
+    long lastAnswered;
     boolean hasRival;
     boolean hasRoom = true;
 
@@ -86,6 +88,16 @@ class ReportHandoverTest {
     @Override
     public String cluster() {
       return cluster;
+    }
+
+    @Override
+    public List<String> formerClusters() {
+      return formerClusters;
+    }
+
+    @Override
+    public boolean isUnanswered(long epoch) {
+      return holds(epoch) && epoch > lastAnswered;
     }
 
     @Override
@@ -164,6 +176,25 @@ class ReportHandoverTest {
     assertThat(second.inherit().buffer).isEmpty();
     second.cluster = "theirs";
     assertThat(second.inherit().end().buffer).isEmpty();
+  }
+
+  @Test
+  void reportsAreSentToAClusterThatCarriesOnFromTheirs() {
+    new Run(1, 9).measure(10).end();
+    Run second = new Run(2, 11);
+    second.cluster = "resized";
+    second.formerClusters = List.of("ours");
+
+    assertThat(second.inherit().end().buffer).containsOnlyKeys(10L);
+  }
+
+  @Test
+  void onlyAReportThatIsInNoAnswerAnEpochAfterItsCloseIsSyncedAndOnlyOnce() {
+    Run run = new Run(1, 9);
+    run.lastAnswered = 11;
+    assertThat(run.measure(10, 11, 12, 13).events.snapshot()).doesNotContainKey("reports_synced");
+
+    assertThat(run.measure(14, 15).end().events.snapshot()).containsEntry("reports_synced", 2L);
   }
 
   @Test
