@@ -87,6 +87,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [Copying only what a switch cannot send again](lazy-spare-copies.md)
 - [When an epoch is finished](finished-epochs.md)
 - [Reports are owed until an answer has them](owed-reports.md)
+- [An open epoch waits on the disk](open-epochs-on-disk.md)
 - [Cold aggregators](cold-aggregators.md)
 - [What grew with the fleet](twenty-thousand-switches.md)
 - [Sliding windows](sliding-windows.md)

@@ -72,6 +72,6 @@ On `fa86be99`, the testers' 13 cases for these bugs ran once more on real proces
 ## What is not done
 
 - **At full size it is too slow,** and [one run](runs/an-unhealthy-kestrel.md) still lost reports.
-- **An open epoch is not cheap yet.** It is held as raw frames, or not at all. So first answers still wait for copies, and `RevisionSafeguards` stays. Panes and reports on disk have not been tried.
+- **An open epoch was not cheap yet.** It has since [moved to the disk](open-epochs-on-disk.md).
 - **Admission does not price the pool.** The present may take all of it, and nothing checks that this is enough.
 - `aggregation` is about 500 lines longer, since it had no notion of pulling or of an order of eviction.

@@ -18,7 +18,6 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.time.TimeBudget;
-import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.frame.ReplicatedFrame;
 import org.highwater.wire.message.Gap;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +122,14 @@ final class Replication {
           StoredFrame frame = frames.get(next[copy]);
           Contribution from = frame.from();
           int held = copyOf.applyAsInt(from.device());
-          if (copy == WANTED || (copy == REPAIR ? held >= 0 : held == copy)) {
+          boolean isDue = copy == WANTED || (copy == REPAIR ? held >= 0 : held == copy);
+          if (isDue && !frame.isInMemory()) {
+            // Reading a costly epoch back for a mere copy would displace what merges need.
+            if (!from.isDamaged() && (copy == WANTED || reports.isLight())) {
+              reports.fetch(frames.subList(next[copy], frames.size()));
+              break;
+            }
+          } else if (isDue) {
             link.accept(
                 ReplicatedFrame.head(
                     from.device(), from.incarnation(), frame.certificate(), ++lastNumber),
@@ -149,7 +155,7 @@ final class Replication {
     if (run != null && !run.isDamaged() && !cursor.askedFor.get(run.index())) {
       cursor.askedFor.set(run.index());
       run.frames().stream()
-          .filter(frame -> FrameHead.read(frame.message()).sequence() < belowSequence)
+          .filter(frame -> frame.sequence() < belowSequence)
           .forEach(cursor.wanted::add);
     }
   }

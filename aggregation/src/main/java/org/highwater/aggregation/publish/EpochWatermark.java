@@ -158,11 +158,16 @@ public final class EpochWatermark {
    * alone makes no revision likely.
    */
   public boolean awaitsReports(long epoch) {
+    return lacksAnyOf(epoch, inService());
+  }
+
+  /** Whether the epoch lacks an answer, or some answer lacks one of these switches. */
+  boolean lacksAnyOf(long epoch, BitSet switches) {
     Review review = reviewed.get(epoch);
     if (review == null || !review.hasAnswers()) {
       return true;
     }
-    BitSet lacking = inService();
+    BitSet lacking = (BitSet) switches.clone();
     lacking.andNot(review.inAll());
     return !lacking.isEmpty();
   }

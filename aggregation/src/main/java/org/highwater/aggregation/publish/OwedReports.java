@@ -159,6 +159,11 @@ public final class OwedReports {
     return false;
   }
 
+  /** Whether one of these switches is silent, and still awaited. */
+  boolean mayReturn(BitSet switches) {
+    return debts.stream().anyMatch(debt -> !debt.isHeard() && debt.switches.intersects(switches));
+  }
+
   /**
    * Whether one of these switches is heard, at a home that has had no room to ask for the epoch.
    */

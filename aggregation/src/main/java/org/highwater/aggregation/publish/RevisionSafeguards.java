@@ -19,8 +19,8 @@ import org.highwater.core.time.TimeBudget;
  * <p>That costs about as much as receiving the reports did, and most epochs of a large fleet lack a
  * switch for a moment. So nothing is done while the lacking reports are about to come, or have come
  * and only await their merge. Nor is a costly epoch copied or written while the coordinators are
- * short of processors, since that would make the next epoch late too, nor any epoch while the store
- * is crowded. See journal/twins-or-lazy-copies.md, and for large epochs
+ * short of processors, since that would make the next epoch late too, nor is any copied while the
+ * store is crowded. See journal/twins-or-lazy-copies.md, and for large epochs
  * journal/the-wait-in-three-rough-sites.md.
  */
 public final class RevisionSafeguards {
@@ -42,7 +42,7 @@ public final class RevisionSafeguards {
   private final ReportStore store;
   private final ReportLocations locations;
   private final EpochWatermark watermark;
-
+  private final OwedReports owed;
   private final ExpectedSwitches expected;
 
   public RevisionSafeguards(
@@ -51,13 +51,14 @@ public final class RevisionSafeguards {
       ReportStore store,
       ReportLocations locations,
       EpochWatermark watermark,
+      OwedReports owed,
       ExpectedSwitches expected) {
     this.budget = budget;
     this.mesh = mesh;
     this.store = store;
     this.locations = locations;
     this.watermark = watermark;
-
+    this.owed = owed;
     this.expected = expected;
   }
 
@@ -68,7 +69,7 @@ public final class RevisionSafeguards {
     for (EpochReports held : store.epochs().values()) {
       long epoch = held.epoch();
       long sinceCloseMs = sinceCloseMs(epoch);
-      if (!watermark.awaitsAnswerOrSwitch(epoch) || !isAffordable(held)) {
+      if (!watermark.awaitsAnswerOrSwitch(epoch) || store.isCrowded() || !hasProcessorsFor(held)) {
         continue;
       }
       lasts = lasts || (sinceCloseMs >= Epochs.DEADLINE_MS && nextEpochsWillWait(epoch, catalog));
@@ -138,14 +139,19 @@ public final class RevisionSafeguards {
             || !without(enrolled, expected.keepingUp()).isEmpty());
   }
 
-  /** Whether the epoch is to be written, if it is held. */
+  /**
+   * Whether the epoch is to be written, if it is held. When memory runs short, that is far cheaper
+   * than having every switch send it again, so it is done for any switch that may still report.
+   */
   public boolean isDueForDisk(long epoch, Catalog catalog) {
     EpochReports held = store.epochs().get(epoch);
-    return held != null
-        && sinceCloseMs(epoch) >= 0
-        && watermark.awaitsReports(epoch)
-        && isAffordable(held)
-        && mayWait(epoch, catalog);
+    if (held == null || sinceCloseMs(epoch) < 0) {
+      return false;
+    }
+    return (store.wantsFramesSaved()
+            && sinceCloseMs(epoch) >= Epochs.LENGTH_MS
+            && watermark.lacksAnyOf(epoch, owed.claimants()))
+        || (watermark.awaitsReports(epoch) && hasProcessorsFor(held) && mayWait(epoch, catalog));
   }
 
   /**
@@ -217,9 +223,8 @@ public final class RevisionSafeguards {
     return rest;
   }
 
-  private boolean isAffordable(EpochReports held) {
-    return !store.isCrowded()
-        && (held.isLight() || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches()));
+  private boolean hasProcessorsFor(EpochReports held) {
+    return held.isLight() || !(mesh.isShortOfProcessors() || mesh.isBehindSwitches());
   }
 
   private long sinceCloseMs(long epoch) {

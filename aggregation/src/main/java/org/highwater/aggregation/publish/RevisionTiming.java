@@ -1,7 +1,6 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
-import java.util.function.LongSupplier;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
@@ -60,24 +59,21 @@ public final class RevisionTiming {
   private final EpochWatermark watermark;
   private final ExpectedSwitches expected;
   private final OwedReports owedReports;
-  private final LongSupplier firstSafeEpoch;
+  private final UnfinishedEpochs unfinished;
 
-  /**
-   * @param firstSafeEpoch earlier ones may soon be finished, whoever claims them
-   */
   public RevisionTiming(
       PeerMesh mesh,
       ReportLocations locations,
       EpochWatermark watermark,
       ExpectedSwitches expected,
       OwedReports owedReports,
-      LongSupplier firstSafeEpoch) {
+      UnfinishedEpochs unfinished) {
     this.mesh = mesh;
     this.locations = locations;
     this.watermark = watermark;
     this.expected = expected;
     this.owedReports = owedReports;
-    this.firstSafeEpoch = firstSafeEpoch;
+    this.unfinished = unfinished;
   }
 
   /**
@@ -104,7 +100,29 @@ public final class RevisionTiming {
             : now - wait.revisableSinceMs >= revisionDelayMs(epoch, catalog)
                 || wait.available == wait.availableAtMissedEdit
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
-    return hasWaited && hasTimeBeforeTheClose(epoch);
+    return hasWaited
+        && !awaitsMoreOfABacklog(epoch, wait, owed, available, catalog, now)
+        && hasTimeBeforeTheClose(epoch);
+  }
+
+  /**
+   * Only one or two costly revisions fit between two closes, and a lagging switch needs one of
+   * them. So one that has no deadline waits for the reports that are known to be coming, for as
+   * long as its epoch was old. One narrow uplink then costs an epoch a revision each time that its
+   * age doubles. A window's revision does not wait, since those of later epochs wait for it.
+   */
+  private boolean awaitsMoreOfABacklog(
+      long epoch, Wait wait, OwedRevision owed, BitSet available, Catalog catalog, long now) {
+    if (epoch >= unfinished.firstRecent()
+        || epoch < unfinished.firstSafe()
+        || !locations.isCostlyToCopy(epoch, mesh.view().members())
+        || owed.queries().stream().anyMatch(each -> each.query().hasWindow())) {
+      return false;
+    }
+    BitSet lacking = catalog.enrolled().toBitSet();
+    lacking.andNot(available);
+    return owedReports.isComing(epoch, lacking)
+        && now - wait.revisableSinceMs < sinceCloseMs(epoch) / 2;
   }
 
   private boolean hasTimeBeforeTheClose(long epoch) {
@@ -131,14 +149,14 @@ public final class RevisionTiming {
   }
 
   /**
-   * Whether contributors whose reports were dropped can still send them again, which spares the
-   * answers an extension. They are not waited for if the revision has a deadline, nor if the epoch
-   * may be given up meanwhile.
+   * Whether contributors whose reports were dropped or are cut off can still bring them, which
+   * spares the answers an extension. They are not waited for if the revision has a deadline, nor if
+   * the epoch may be given up meanwhile.
    */
   private boolean awaitsContributors(
       long epoch, Wait wait, Catalog catalog, BitSet available, long now) {
     long cameMs = sinceCloseMs(epoch) - (now - wait.revisableSinceMs);
-    if (cameMs <= Epochs.LATE_REPORT_MS || epoch < firstSafeEpoch.getAsLong()) {
+    if (cameMs <= Epochs.LATE_REPORT_MS || epoch < unfinished.firstSafe()) {
       return false;
     }
     BitSet lost = watermark.contributors(catalog, epoch);
@@ -147,7 +165,8 @@ public final class RevisionTiming {
       // The extension's own wait then gives them the time to be asked, and to say that they come.
       wait.availableSinceMs = now;
     }
-    return owedReports.isComing(epoch, lost) && now - wait.availableSinceMs < RESEND_MS;
+    return (owedReports.isComing(epoch, lost) || owedReports.mayReturn(lost))
+        && now - wait.availableSinceMs < RESEND_MS;
   }
 
   private long sinceCloseMs(long epoch) {

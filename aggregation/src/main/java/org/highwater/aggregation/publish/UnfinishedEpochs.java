@@ -36,6 +36,7 @@ public final class UnfinishedEpochs {
   private final Counter givenUp;
   private long advancedMs = Long.MIN_VALUE / 2;
   private long finishedBelow;
+  private long firstRecent;
 
   /** When the last interruption ended, by {@link #taking}. */
   private long resumedMs;
@@ -102,7 +103,8 @@ public final class UnfinishedEpochs {
    * @param revisableEpochs for how many epochs' time late reports are awaited without any evidence
    */
   public long first(int revisableEpochs) {
-    long first = taking.firstYoungerThan((long) revisableEpochs * Epochs.LENGTH_MS);
+    firstRecent = taking.firstYoungerThan((long) revisableEpochs * Epochs.LENGTH_MS);
+    long first = firstRecent;
     if (taking.readingMs() - resumedMs < Epochs.REVISION_MS) {
       // The switches have yet to come back and make their claims.
       first = 1;
@@ -112,8 +114,13 @@ public final class UnfinishedEpochs {
     return Math.max(first, firstAwaitedIn(0));
   }
 
+  /** Earlier epochs have had their time for late reports, so their revisions have no deadline. */
+  long firstRecent() {
+    return firstRecent;
+  }
+
   /** Earlier epochs may be given up before a late report of theirs could be made to extend them. */
-  public long firstSafe() {
+  long firstSafe() {
     return firstAwaitedIn(2 * Epochs.LATE_REPORT_MS);
   }
 

@@ -3,6 +3,7 @@ package org.highwater.aggregation.report;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,76 +11,108 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.wire.disk.DurableFiles;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder with one file for each epoch and sync, named {@code EPOCH.NUMBER}. A record is its
- * length, its CRC-32C and its bytes, and a file is read up to its first damaged one. Nothing
- * depends on these files but revisions, so an error is counted and stops nothing.
+ * A folder with one file for each epoch and process, named {@code EPOCH.NUMBER}. A record is its
+ * length, its CRC-32C and its bytes. {@code EPOCH.NUMBER.heads} has a record for each of them, with
+ * its length and its head, so that a start reads no frames. It reads only those that have no intact
+ * head, as in the files of 0.2.0, up to the first damaged one. Nothing depends on these files but
+ * revisions, so an error is counted and stops nothing.
  *
  * <p>An empty file, {@code cluster-ID}, names the cluster whose plan measured them. Folders of
  * 0.2.0 lack it.
  */
 final class ReportFiles implements ReportDisk {
   private static final Logger LOG = LoggerFactory.getLogger(ReportFiles.class);
-  private static final Pattern NAME = Pattern.compile("(\\d{1,18})\\.(\\d{1,18})");
+  private static final Pattern NAME = Pattern.compile("(\\d{1,18})\\.(\\d{1,18})(\\.heads)?");
   static final String CLUSTER_PREFIX = "cluster-";
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
-  /** The files take at most a tenth of the free space, since the log needs it more. */
-  private static final int FREE_SPACE_DIVISOR = 10;
+  /** The files take at most a quarter of the space that is left, since the log needs it more. */
+  private static final int FREE_SPACE_DIVISOR = 4;
+
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  /**
+   * @param writer runs its tasks one at a time, in order
+   */
+  record Threads(Executor writer, Executor reader, Executor owner) {}
 
   private final Path folder;
   private final long limitBytes;
+  private final ToIntFunction<byte[]> headLength;
   private final Executor writer;
-  private final Executor owner;
+  private final Threads threads;
   private final Counter failures;
+  private final Counter unreadable;
   private final Set<String> savedFor = new HashSet<>();
-  private Map<Long, List<byte[]>> saved = new TreeMap<>();
+  private Map<Long, List<Entry>> saved = new TreeMap<>();
+  private volatile boolean isHalfFull;
 
-  /** These four belong to the writer. */
+  /** These five belong to the writer. */
   private final Map<Long, Map<Path, Long>> fileBytes = new HashMap<>();
 
-  private final Map<Long, Path> unsynced = new HashMap<>();
+  /** By epoch, the number of the file that is appended to. */
+  private final Map<Long, Long> appended = new HashMap<>();
+
+  private final Set<Path> unsynced = new LinkedHashSet<>();
   private long totalBytes;
   private long lastNumber;
 
   /**
    * Reads what is there.
    *
-   * @param writer runs its tasks one at a time, in order
+   * @param headLength how much of a record an {@link Entry} has
    */
   ReportFiles(
-      Path folder, long limitBytes, Executor writer, Executor owner, MeterRegistry metrics) {
+      Path folder,
+      long limitBytes,
+      ToIntFunction<byte[]> headLength,
+      Threads threads,
+      MeterRegistry metrics) {
     this.folder = folder;
     this.limitBytes = limitBytes;
-    this.writer = writer;
-    this.owner = owner;
+    this.headLength = headLength;
+    this.threads = threads;
+    writer = threads.writer();
     failures =
         Counter.builder("highwater.reports.unsaved")
             .description("Times that reports which a revision may need did not get to the disk")
             .register(metrics);
+    unreadable =
+        Counter.builder("highwater.frames.unreadable")
+            .description("Saved frames that could not be read back. Switches send them again")
+            .register(metrics);
     if (Files.isDirectory(folder)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
-        files.forEach(this::read);
+        files.forEach(this::list);
       } catch (IOException | DirectoryIteratorException e) {
         LOG.warn("Could not list the saved reports in {}: {}", folder, e.toString());
       }
@@ -124,7 +157,7 @@ final class ReportFiles implements ReportDisk {
     }
   }
 
-  private void read(Path file) {
+  private void list(Path file) {
     String fileName = file.getFileName().toString();
     if (fileName.startsWith(CLUSTER_PREFIX)) {
       savedFor.add(fileName.substring(CLUSTER_PREFIX.length()));
@@ -134,33 +167,81 @@ final class ReportFiles implements ReportDisk {
       return;
     }
     long epoch = Long.parseLong(name.group(1));
-    lastNumber = Math.max(lastNumber, Long.parseLong(name.group(2)));
-    List<byte[]> records = saved.computeIfAbsent(epoch, unused -> new ArrayList<>());
+    long number = Long.parseLong(name.group(2));
+    lastNumber = Math.max(lastNumber, number);
+    List<Entry> entries = saved.computeIfAbsent(epoch, _ -> new ArrayList<>());
     note(epoch, file, file.toFile().length());
-    try {
-      // The limit follows the heap, which may have been larger.
-      if (totalBytes <= limitBytes) {
-        addIntact(ByteBuffer.wrap(Files.readAllBytes(file)), records);
+    if (name.group(3) == null) {
+      try (FileChannel records = FileChannel.open(file)) {
+        long offset = addHeads(headsOf(file), number, records.size(), entries);
+        for (byte[] record; (record = recordAt(records, offset)) != null; ) {
+          byte[] head = Arrays.copyOf(record, headLength.applyAsInt(record));
+          entries.add(new Entry(new Place(number, offset, record.length), head));
+          offset += HEAD_BYTES + record.length;
+        }
+      } catch (IOException e) {
+        LOG.warn("Could not read the saved reports in {}: {}", file, e.toString());
       }
-    } catch (IOException e) {
-      LOG.warn("Could not read the saved reports in {}: {}", file, e.toString());
     }
   }
 
-  private static void addIntact(ByteBuffer bytes, List<byte[]> records) {
-    while (bytes.remaining() >= HEAD_BYTES) {
-      int length = bytes.getInt();
-      int checksum = bytes.getInt();
-      if (length <= 0 || length > bytes.remaining()) {
-        return;
+  /** Returns where the first record begins that it has not added. */
+  private static long addHeads(Path heads, long number, long endOfRecords, List<Entry> entries)
+      throws IOException {
+    ByteBuffer bytes =
+        ByteBuffer.wrap(Files.exists(heads) ? Files.readAllBytes(heads) : new byte[0]);
+    long offset = 0;
+    for (byte[] head; (head = nextIntact(bytes)) != null; ) {
+      Place place = new Place(number, offset, ByteBuffer.wrap(head).getInt());
+      if (offset + HEAD_BYTES + place.length() > endOfRecords) {
+        break;
       }
-      byte[] record = new byte[length];
-      bytes.get(record);
-      if (checksumOf(record) != checksum) {
-        return;
-      }
-      records.add(record);
+      entries.add(new Entry(place, Arrays.copyOfRange(head, Integer.BYTES, head.length)));
+      offset += HEAD_BYTES + place.length();
     }
+    return offset;
+  }
+
+  /** Null unless it is intact. */
+  private static byte @Nullable [] recordAt(FileChannel file, long offset) throws IOException {
+    ByteBuffer start = bytesAt(file, offset, Integer.BYTES);
+    int length = start.remaining() < Integer.BYTES ? 0 : start.getInt();
+    return length <= 0 || length > ChunkPool.CHUNK_BYTES
+        ? null
+        : nextIntact(bytesAt(file, offset, HEAD_BYTES + length));
+  }
+
+  /** Fewer at the file's end. */
+  private static ByteBuffer bytesAt(FileChannel file, long offset, int count) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(count);
+    int read = 0;
+    while (bytes.hasRemaining() && read >= 0) {
+      read = file.read(bytes, offset + bytes.position());
+    }
+    return bytes.flip();
+  }
+
+  /** Null at the end, and at a record that is torn or damaged. */
+  private static byte @Nullable [] nextIntact(ByteBuffer bytes) {
+    if (bytes.remaining() < HEAD_BYTES) {
+      return null;
+    }
+    int length = bytes.getInt();
+    int checksum = bytes.getInt();
+    if (length <= 0 || length > bytes.remaining()) {
+      return null;
+    }
+    byte[] record = new byte[length];
+    bytes.get(record);
+    return checksumOf(record) == checksum ? record : null;
+  }
+
+  private Path fileOf(long epoch, long number) {
+    return folder.resolve(epoch + "." + number);
+  }
+
+  private static Path headsOf(Path file) {
+    return file.resolveSibling(file.getFileName() + ".heads");
   }
 
   /** It covers a name, so that no frame of a wire before {@code highwater/7} is read. */
@@ -171,52 +252,135 @@ final class ReportFiles implements ReportDisk {
     return (int) crc.getValue();
   }
 
-  private void note(long epoch, Path file, long bytes) {
-    fileBytes.computeIfAbsent(epoch, unused -> new HashMap<>()).merge(file, bytes, Long::sum);
-    totalBytes += bytes;
+  /** Returns the file's size. */
+  private long note(long epoch, Path file, long moreBytes) {
+    totalBytes += moreBytes;
+    return fileBytes.computeIfAbsent(epoch, _ -> new HashMap<>()).merge(file, moreBytes, Long::sum);
   }
 
   @Override
-  public Map<Long, List<byte[]>> takeSaved() {
-    Map<Long, List<byte[]>> taken = saved;
+  public Map<Long, List<Entry>> takeSaved() {
+    Map<Long, List<Entry>> taken = saved;
     saved = Map.of();
     return taken;
   }
 
   @Override
-  public void save(long epoch, Iterable<byte[]> records, Runnable onDone) {
+  public boolean isHalfFull() {
+    return isHalfFull;
+  }
+
+  /** How much more the files may take. */
+  private long roomBytes() {
+    long mostBytes = Math.min(limitBytes, folder.toFile().getUsableSpace() / FREE_SPACE_DIVISOR);
+    isHalfFull = 2 * totalBytes > mostBytes;
+    return mostBytes - totalBytes;
+  }
+
+  @Override
+  public void save(long epoch, List<byte[]> records, Consumer<List<Place>> onDone) {
     writer.execute(
         () -> {
+          List<Place> places = new ArrayList<>();
           try {
-            write(epoch, records);
+            DurableFiles.createDirectories(folder);
+            places.addAll(append(epoch, firstWithin(roomBytes(), records)));
           } catch (IOException e) {
-            // No record could be read behind a torn one.
-            unsynced.remove(epoch);
-            failures.increment();
+            // No record could be found behind a torn one.
+            appended.remove(epoch);
             LOG.debug("Could not save reports of epoch {}: {}", epoch, e.toString());
           } finally {
-            owner.execute(onDone);
+            failures.increment(places.size() < records.size() ? 1 : 0);
+            threads.owner().execute(() -> onDone.accept(places));
           }
         });
   }
 
-  private void write(long epoch, Iterable<byte[]> records) throws IOException {
-    DurableFiles.createDirectories(folder);
-    long mostBytes = Math.min(limitBytes, folder.toFile().getUsableSpace() / FREE_SPACE_DIVISOR);
-    Path file = unsynced.computeIfAbsent(epoch, _ -> folder.resolve(epoch + "." + ++lastNumber));
-    note(epoch, file, 0);
-    try (DataOutputStream out =
-        new DataOutputStream(
-            new BufferedOutputStream(Files.newOutputStream(file, CREATE, APPEND)))) {
+  private static List<byte[]> firstWithin(long roomBytes, List<byte[]> records) {
+    int count = 0;
+    for (long left = roomBytes; count < records.size(); count++) {
+      left -= HEAD_BYTES + records.get(count).length;
+      if (left < 0) {
+        break;
+      }
+    }
+    return records.subList(0, count);
+  }
+
+  private List<Place> append(long epoch, List<byte[]> records) throws IOException {
+    if (records.isEmpty()) {
+      return List.of();
+    }
+    long number = appended.computeIfAbsent(epoch, _ -> ++lastNumber);
+    Path file = fileOf(epoch, number);
+    long offset = note(epoch, file, 0);
+    List<Place> places = new ArrayList<>();
+    List<byte[]> heads = new ArrayList<>();
+    for (byte[] record : records) {
+      places.add(new Place(number, offset, record.length));
+      offset += HEAD_BYTES + record.length;
+      int length = headLength.applyAsInt(record);
+      heads.add(
+          ByteBuffer.allocate(Integer.BYTES + length)
+              .putInt(record.length)
+              .put(record, 0, length)
+              .array());
+    }
+    append(epoch, file, records);
+    append(epoch, headsOf(file), heads);
+    if (places.getFirst().offset() == 0) {
+      unsynced.add(folder);
+    }
+    return places;
+  }
+
+  private void append(long epoch, Path file, List<byte[]> records) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
+      if (channel.size() != note(epoch, file, 0)) {
+        throw new IOException(file + " has been changed by something else");
+      }
+      unsynced.add(file);
+      DataOutputStream out =
+          new DataOutputStream(
+              new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
       for (byte[] record : records) {
-        if (totalBytes + HEAD_BYTES + record.length > mostBytes) {
-          throw new IOException("they would take over " + mostBytes + " bytes");
-        }
         note(epoch, file, (long) HEAD_BYTES + record.length);
         out.writeInt(record.length);
         out.writeInt(checksumOf(record));
         out.write(record);
       }
+      out.flush();
+    }
+  }
+
+  @Override
+  public void read(long epoch, List<Place> places, Consumer<Map<Place, byte[]>> onDone) {
+    threads
+        .reader()
+        .execute(
+            () -> {
+              Map<Place, byte[]> records = new HashMap<>();
+              try {
+                places.stream()
+                    .collect(groupingBy(Place::file))
+                    .forEach((number, some) -> read(fileOf(epoch, number), some, records));
+              } finally {
+                unreadable.increment(places.size() - records.size());
+                threads.owner().execute(() -> onDone.accept(records));
+              }
+            });
+  }
+
+  private static void read(Path file, List<Place> places, Map<Place, byte[]> records) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      for (Place place : places) {
+        byte[] record = nextIntact(bytesAt(channel, place.offset(), HEAD_BYTES + place.length()));
+        if (record != null && record.length == place.length()) {
+          records.put(place, record);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not read the saved reports in {}: {}", file, e.toString());
     }
   }
 
@@ -225,16 +389,15 @@ final class ReportFiles implements ReportDisk {
     writer.execute(
         () -> {
           try {
-            for (Path file : unsynced.values()) {
+            for (Path file : unsynced) {
               DurableFiles.sync(file);
             }
-            DurableFiles.sync(folder);
           } catch (IOException e) {
             failures.increment();
             LOG.debug("Could not sync the saved reports: {}", e.toString());
           } finally {
             unsynced.clear();
-            owner.execute(onDone);
+            threads.owner().execute(onDone);
           }
         });
   }
@@ -245,12 +408,14 @@ final class ReportFiles implements ReportDisk {
         () -> {
           fileBytes.getOrDefault(epoch, Map.of()).forEach(this::delete);
           fileBytes.remove(epoch);
-          unsynced.remove(epoch);
+          appended.remove(epoch);
+          roomBytes();
         });
   }
 
   private void delete(Path file, long bytes) {
     totalBytes -= bytes;
+    unsynced.remove(file);
     try {
       Files.deleteIfExists(file);
     } catch (IOException e) {

@@ -207,7 +207,7 @@ public final class ReportNode {
         new ExpectedSwitches(
             mesh, locations, watermark, slow, lostSites, fleet::keepingUpWithin, fleet::behind);
     timing = new FirstMergeTiming(budget, mesh, locations, expected, fleet::switchesAt);
-    safeguards = new RevisionSafeguards(budget, mesh, store, locations, watermark, expected);
+    safeguards = new RevisionSafeguards(budget, mesh, store, locations, watermark, owed, expected);
     warmLinks = new WarmLinks(name, mesh, locations);
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
@@ -238,7 +238,7 @@ public final class ReportNode {
             merges,
             locations,
             watermark,
-            new RevisionTiming(mesh, locations, watermark, expected, owed, unfinished::firstSafe),
+            new RevisionTiming(mesh, locations, watermark, expected, owed, unfinished),
             fleet::switchesAt,
             on.random().split(),
             metrics);
@@ -340,6 +340,7 @@ public final class ReportNode {
       sendHeartbeatIfDue(now, viewChanged);
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan(), watermark::awaitsReports);
+      saved.readBack();
       merges.tick();
       if (!mesh.areLinksPaced() && !mesh.link().isPaced()) {
         merges.sendSetsAhead();

@@ -19,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.aggregation.store.SavedReports;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Clock;
@@ -64,6 +65,8 @@ public final class ReportPath implements AutoCloseable {
   private final ExecutorService workers;
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("report-files", true));
+  private final ExecutorService reader =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("report-reads", true));
   private final SwitchInbox inbox;
   private final Clock clock;
   private final ReportNode node;
@@ -102,7 +105,12 @@ public final class ReportPath implements AutoCloseable {
             workerThreads(),
             new SplittableRandom(new SecureRandom().nextLong()),
             pool,
-            new ReportFiles(settings.folder(), pool.limitBytes() / 4, writer, this::run, metrics),
+            new ReportFiles(
+                settings.folder(),
+                SavedReports.POOLS_ON_DISK * pool.limitBytes(),
+                SavedReports::headLength,
+                new ReportFiles.Threads(writer, reader, this::run),
+                metrics),
             settings.budget());
     node = new ReportNode(settings.name(), log, environment, metrics);
     node.describeAs(Build.software());
@@ -183,6 +191,7 @@ public final class ReportPath implements AutoCloseable {
     peerThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     workers.shutdownNow();
     writer.shutdownNow();
+    reader.shutdownNow();
   }
 
   /** Whether the reports in this folder name their cluster, so that no other will take them. */

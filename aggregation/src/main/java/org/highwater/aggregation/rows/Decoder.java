@@ -214,6 +214,7 @@ public final class Decoder {
       }
     }
     free(current, awaitsReports);
+    live.forEach(EpochRows::queueThoseReadBack);
     startTasks();
     reserve.growIfNeeded(isClosing(now));
   }
@@ -278,7 +279,7 @@ public final class Decoder {
         freed = true;
       }
     }
-    if (pool.isLow() && !freed) {
+    if (!freed) {
       store.evict();
     }
     live.removeIf(EpochRows::isReleased);

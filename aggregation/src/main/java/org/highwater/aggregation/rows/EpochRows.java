@@ -71,6 +71,9 @@ public final class EpochRows {
   /** Contributions that may have frames to decode. One can be here several times. */
   private final Deque<Contribution> queue = new ArrayDeque<>();
 
+  /** Those that left the queue to wait for the disk. */
+  private final Deque<Contribution> onDisk = new ArrayDeque<>();
+
   /** When the decoder last started a task, by the cluster's clock. */
   long lastTaskMs;
 
@@ -198,6 +201,13 @@ public final class EpochRows {
     }
   }
 
+  void queueThoseReadBack() {
+    while (!onDisk.isEmpty()
+        && (onDisk.element().isDamaged() || reports.fetch(onDisk.element().frames()))) {
+      queueFirst(onDisk.remove());
+    }
+  }
+
   /** Whether a merge has asked for some of what is queued. */
   boolean isAwaited() {
     return awaited;
@@ -218,6 +228,10 @@ public final class EpochRows {
       List<StoredFrame> frames = from.frames();
       if (done.framesTaken < frames.size() && !from.isDamaged()) {
         List<StoredFrame> fresh = List.copyOf(frames.subList(done.framesTaken, frames.size()));
+        if (!reports.fetch(fresh)) {
+          onDisk.add(from);
+          continue;
+        }
         Schema.Reading reading = Objects.requireNonNullElse(done.reading, Schema.Reading.USUAL);
         SwitchQuota quota =
             (reading.equals(Schema.Reading.USUAL) ? quotas : secondQuotas)

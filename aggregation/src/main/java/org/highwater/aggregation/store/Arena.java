@@ -34,6 +34,11 @@ public final class Arena {
     return (long) chunks.size() * ChunkPool.CHUNK_BYTES;
   }
 
+  /** Whether anybody but its creator holds it. */
+  synchronized boolean isShared() {
+    return references > 1;
+  }
+
   public synchronized void retain() {
     if (references == 0) {
       throw new IllegalStateException("the chunks are back in the pool");

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.store;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -9,15 +11,22 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.highwater.aggregation.store.ReportDisk.Place;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.frame.FrameHead;
+import org.highwater.wire.frame.ReplicatedFrame;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that a coordinator holds of one epoch: those of its own switches, and spare copies of
- * other coordinators'. They are kept packed, as they came. Used by one thread.
+ * other coordinators'. They are kept packed, as they came. Those that have been saved may leave
+ * memory, and still count as held. Used by one thread.
  */
 public final class EpochReports {
   /** No switch restarts this often within an epoch. */
@@ -40,7 +49,7 @@ public final class EpochReports {
   private record Holder(int device, long certificate) {}
 
   private final long epoch;
-  private final Arena arena;
+  private final ChunkPool pool;
   private final Int2ObjectOpenHashMap<List<Contribution>> runs = new Int2ObjectOpenHashMap<>();
   private final Int2IntOpenHashMap bytesByDevice = new Int2IntOpenHashMap();
 
@@ -56,6 +65,17 @@ public final class EpochReports {
   private final BitSet whole = new BitSet();
   private final BitSet own = new BitSet();
   private final BitSet excused = new BitSet();
+
+  /** Those that are to be read back. */
+  private final Queue<StoredFrame> wanted =
+      new PriorityQueue<>(
+          Comparator.comparing(frame -> requireNonNull(frame.place), Place.IN_ORDER));
+
+  /** How many of the first {@link #framesToDecode} and {@link #spareFrames} need no saving. */
+  private int ownSaved;
+
+  private int sparesSaved;
+  private Arena arena;
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private int chunkUsed;
   private long bytes;
@@ -64,6 +84,7 @@ public final class EpochReports {
 
   public EpochReports(long epoch, ChunkPool pool) {
     this.epoch = epoch;
+    this.pool = pool;
     arena = new Arena(pool);
   }
 
@@ -83,7 +104,42 @@ public final class EpochReports {
       FrameHead head,
       ByteBuffer message,
       boolean fromSwitch) {
-    int length = message.remaining();
+    return add(
+        device,
+        incarnation,
+        certificate,
+        head,
+        message.remaining(),
+        fromSwitch,
+        frame -> put(frame, message));
+  }
+
+  /** For a frame that is on the disk, as a spare copy. */
+  Outcome addSaved(ReplicatedFrame start, FrameHead head, Place place) {
+    return add(
+        start.device(),
+        start.incarnation(),
+        start.certificate(),
+        head,
+        place.length() - start.frame().position(),
+        /* fromSwitch= */ false,
+        frame -> {
+          frame.place = place;
+          return true;
+        });
+  }
+
+  /**
+   * @param keep gives the frame its bytes, if there is room
+   */
+  private Outcome add(
+      int device,
+      long incarnation,
+      long certificate,
+      FrameHead head,
+      int length,
+      boolean fromSwitch,
+      Predicate<StoredFrame> keep) {
     Contribution from = contributionFor(device, incarnation, certificate);
     if (from == null || bytesByDevice.get(device) > MAX_SWITCH_BYTES) {
       return Outcome.NO_ROOM;
@@ -91,17 +147,10 @@ public final class EpochReports {
     if (!from.lacks(head)) {
       return Outcome.REPEATED;
     }
-    if (chunk.capacity() - chunkUsed < length) {
-      ByteBuffer next = arena.take();
-      if (next == null) {
-        return Outcome.NO_ROOM;
-      }
-      chunk = next;
-      chunkUsed = 0;
+    StoredFrame frame = new StoredFrame(from, certificate, head.sequence(), length);
+    if (!keep.test(frame)) {
+      return Outcome.NO_ROOM;
     }
-    chunk.put(chunkUsed, message, message.position(), length);
-    StoredFrame frame = new StoredFrame(from, certificate, chunk, chunkUsed, length);
-    chunkUsed += length;
     bytes += length;
     bytesByDevice.addTo(device, length);
     boolean hadWhole = whole.get(device);
@@ -129,6 +178,110 @@ public final class EpochReports {
       review(device);
     }
     return Outcome.KEPT;
+  }
+
+  /** Puts the frame's bytes in memory, and returns false if there is no room. */
+  boolean put(StoredFrame frame, ByteBuffer message) {
+    if (chunk.capacity() - chunkUsed < frame.length()) {
+      ByteBuffer next = arena.take();
+      if (next == null) {
+        return false;
+      }
+      chunk = next;
+      chunkUsed = 0;
+    }
+    chunk.put(chunkUsed, message, message.position(), frame.length());
+    frame.putAt(chunk, chunkUsed);
+    chunkUsed += frame.length();
+    return true;
+  }
+
+  /**
+   * Whether these frames are all in memory. If not, they are read back, or else their contributions
+   * are soon {@linkplain Contribution#isDamaged given up}.
+   */
+  public boolean fetch(List<StoredFrame> frames) {
+    boolean hasAll = true;
+    for (StoredFrame frame : frames) {
+      hasAll &= frame.isInMemory();
+      if (!frame.isInMemory() && !frame.isWanted && !frame.from().isDamaged()) {
+        frame.isWanted = true;
+        wanted.add(frame);
+      }
+    }
+    return hasAll;
+  }
+
+  /** About so many bytes of the frames to read back, in their order on the disk. */
+  List<StoredFrame> takeWanted(long mostBytes) {
+    List<StoredFrame> frames = new ArrayList<>();
+    for (long taken = 0; taken < mostBytes && !wanted.isEmpty(); ) {
+      frames.add(wanted.remove());
+      taken += frames.getLast().length();
+    }
+    return frames;
+  }
+
+  /** The {@link #framesToDecode} from the first that is only in memory on. Not a copy. */
+  List<StoredFrame> unsavedOwn() {
+    ownSaved = firstUnsaved(framesToDecode, ownSaved, _ -> true);
+    return framesToDecode.subList(ownSaved, framesToDecode.size());
+  }
+
+  /** The same for the {@link #spareFrames}. */
+  List<StoredFrame> unsavedSpares() {
+    sparesSaved = firstUnsaved(spareFrames, sparesSaved, device -> !own.get(device));
+    return spareFrames.subList(sparesSaved, spareFrames.size());
+  }
+
+  private static int firstUnsaved(List<StoredFrame> frames, int from, IntPredicate counts) {
+    int first = from;
+    while (first < frames.size()
+        && !(frames.get(first).isOnlyInMemory()
+            && counts.test(frames.get(first).from().device()))) {
+      first++;
+    }
+    return first;
+  }
+
+  /** Gives its memory back, and forgets the runs that are not saved whole. Nobody may share it. */
+  void leaveMemory() {
+    for (List<StoredFrame> frames : List.of(ownFrames, spareFrames)) {
+      forget(frames.stream().filter(StoredFrame::isOnlyInMemory).toList());
+      frames.forEach(StoredFrame::leaveMemory);
+    }
+    arena.release();
+    arena = new Arena(pool);
+    chunk = ByteBuffer.allocate(0);
+    chunkUsed = 0;
+  }
+
+  /** Lets go of its memory for good. A merge that shares it waits for nothing from the disk. */
+  void release() {
+    if (arena.isShared()) {
+      forget(spareFrames.stream().filter(frame -> !frame.isInMemory()).toList());
+      forget(ownFrames.stream().filter(frame -> !frame.isInMemory()).toList());
+    }
+    arena.release();
+  }
+
+  /** Forgets the runs of these frames, which can then be sent again. */
+  void forget(List<StoredFrame> frames) {
+    frames.forEach(frame -> forget(frame.from()));
+  }
+
+  private void forget(Contribution run) {
+    int device = run.device();
+    if (runs.getOrDefault(device, new ArrayList<>()).remove(run)) {
+      // A merge may have been given it already.
+      run.damaged = true;
+      int length = run.frames().stream().mapToInt(StoredFrame::length).sum();
+      bytesByDevice.addTo(device, -length);
+      bytes -= length;
+      ownBytes -= own.get(device) ? length : 0;
+      excused.clear(device);
+      review(device);
+    }
   }
 
   private @Nullable Contribution contributionFor(int device, long incarnation, long certificate) {
@@ -197,7 +350,7 @@ public final class EpochReports {
     }
   }
 
-  private void takeOver(int device) {
+  void takeOver(int device) {
     if (!own.get(device)) {
       own.set(device);
       runs.get(device).forEach(run -> framesToDecode.addAll(run.frames()));
@@ -228,13 +381,8 @@ public final class EpochReports {
    */
   void drop(LongSet certificates, BitSet spared) {
     for (Contribution run : contributions) {
-      int device = run.device();
-      if (!spared.get(device) && run.wasSentWith(certificates) && runs.get(device).remove(run)) {
-        // A merge may have been given it already.
-        run.damaged = true;
-        bytesByDevice.addTo(device, -run.frames().stream().mapToInt(StoredFrame::length).sum());
-        excused.clear(device);
-        review(device);
+      if (!spared.get(run.device()) && run.wasSentWith(certificates)) {
+        forget(run);
       }
     }
   }
@@ -251,7 +399,7 @@ public final class EpochReports {
     return epoch;
   }
 
-  /** Holds the frames. */
+  /** Holds the frames that are in memory. None of them leaves while it is retained. */
   public Arena arena() {
     return arena;
   }

@@ -1,21 +1,44 @@
 package org.highwater.aggregation.store;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** Keeps records by epoch beyond the life of the process. No method waits for the disk. */
+/**
+ * Keeps records by epoch outside memory, and beyond the life of the process. No method waits for
+ * the disk, and each callback runs on the owner's thread.
+ */
 public interface ReportDisk {
+  /** Where a record of so many bytes lies among its epoch's. */
+  record Place(long file, long offset, int length) {
+    static final Comparator<Place> IN_ORDER =
+        Comparator.comparingLong(Place::file).thenComparingLong(Place::offset);
+  }
+
+  /**
+   * A record that an earlier process saved.
+   *
+   * @param head at least its first {@link SavedReports#headLength} bytes
+   */
+  record Entry(Place place, byte[] head) {}
+
   /** Keeps nothing. */
   ReportDisk NONE =
       new ReportDisk() {
         @Override
-        public Map<Long, List<byte[]>> takeSaved() {
+        public Map<Long, List<Entry>> takeSaved() {
           return Map.of();
         }
 
         @Override
-        public void save(long epoch, Iterable<byte[]> records, Runnable onDone) {
-          onDone.run();
+        public void save(long epoch, List<byte[]> records, Consumer<List<Place>> onDone) {
+          onDone.accept(List.of());
+        }
+
+        @Override
+        public void read(long epoch, List<Place> places, Consumer<Map<Place, byte[]>> onDone) {
+          onDone.accept(Map.of());
         }
 
         @Override
@@ -27,8 +50,8 @@ public interface ReportDisk {
         public void forget(long epoch) {}
       };
 
-  /** By epoch, the intact records that earlier processes saved. Call it once. */
-  Map<Long, List<byte[]>> takeSaved();
+  /** By epoch. Call it once. */
+  Map<Long, List<Entry>> takeSaved();
 
   /**
    * Notes whose reports are saved from now on. Call it once, before any is saved.
@@ -40,13 +63,23 @@ public interface ReportDisk {
     return true;
   }
 
+  /** Whether the records take half of the room that they may. */
+  default boolean isHalfFull() {
+    return false;
+  }
+
   /**
-   * Adds to an epoch's records, if the disk has room. They then outlive the process.
+   * Adds to an epoch's records. They then outlive the process.
    *
    * @param records are read by another thread
-   * @param onDone runs on the owner's
+   * @param onDone is given the places of the first ones, as far as the disk had room
    */
-  void save(long epoch, Iterable<byte[]> records, Runnable onDone);
+  void save(long epoch, List<byte[]> records, Consumer<List<Place>> onDone);
+
+  /**
+   * @param onDone is given those of the records that are intact
+   */
+  void read(long epoch, List<Place> places, Consumer<Map<Place, byte[]>> onDone);
 
   /** Makes what has been saved outlive a loss of power too. */
   void sync(Runnable onDone);

@@ -9,10 +9,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -22,17 +20,21 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.highwater.aggregation.store.EpochReports.Outcome;
 import org.highwater.wire.frame.FrameHead;
+import org.highwater.wire.frame.ReplicatedFrame;
 
 /**
  * The epochs whose frames a coordinator holds. Used by one thread.
  *
  * <p>The <em>present</em> is the last closed epoch and all later ones, and it may have the whole
- * pool. The past is a cache, which gives way to it in {@linkplain #cachePast a given order}.
+ * pool. The past gives way to it: first what is on the disk, and then the rest, in {@linkplain
+ * #cachePast a given order}.
  */
 public final class ReportStore {
   /** Frames from a switch whose clock is this many epochs fast are still held. */
@@ -52,7 +54,7 @@ public final class ReportStore {
   private LongFunction<BitSet> spared = epoch -> new BitSet();
   private LongPredicate opensPast = _ -> true;
   private LongPredicate isPulled = _ -> false;
-  private final Deque<Long> evictionOrder = new ArrayDeque<>();
+  private List<Long> evictionOrder = List.of();
   private long firstEpoch = Long.MAX_VALUE;
   private long oldestArrival = Long.MAX_VALUE;
 
@@ -78,7 +80,7 @@ public final class ReportStore {
     evicted =
         Counter.builder("highwater.epochs.evicted")
             .description(
-                "Past epochs whose frames were dropped for lack of memory. Switches keep them")
+                "Past epochs whose unsaved frames were dropped for lack of memory. Switches keep them")
             .register(metrics);
     Gauge.builder("highwater.held.report.bytes", pool, ChunkPool::usedBytes)
         .description("Reports held for merging and revising, as frames and as rows")
@@ -112,6 +114,32 @@ public final class ReportStore {
     add(device, incarnation, certificate, message, fromSwitch, _ -> true);
   }
 
+  /**
+   * For a frame that an earlier process saved.
+   *
+   * @param start its record, at least up to the end of its head
+   */
+  void restoreOnDisk(ReplicatedFrame start, ReportDisk.Place place, boolean isOwn) {
+    FrameHead head = FrameHead.read(start.frame());
+    if (!revoked.contains(start.certificate()) && isInWindow(head.epoch())) {
+      EpochReports reports = open(head.epoch());
+      if (reports.addSaved(start, head, place) == Outcome.KEPT && isOwn) {
+        reports.takeOver(start.device());
+      }
+    }
+  }
+
+  /** Takes the bytes of a frame that was read back, if there is room. */
+  void putBack(EpochReports reports, StoredFrame frame, ByteBuffer message) {
+    long before = reports.arena().bytes();
+    reports.put(frame, message);
+    frameBytes += reports.arena().bytes() - before;
+  }
+
+  private boolean isInWindow(long epoch) {
+    return epoch >= firstEpoch && epoch <= lastEpoch() && !closed.contains(epoch);
+  }
+
   private Outcome add(
       int device,
       long incarnation,
@@ -124,7 +152,7 @@ public final class ReportStore {
     Outcome outcome = Outcome.OUT_OF_WINDOW;
     if (revoked.contains(certificate) && (fromSwitch || !spared.apply(epoch).get(device))) {
       outcome = Outcome.REVOKED;
-    } else if (epoch >= firstEpoch && epoch <= lastEpoch() && !closed.contains(epoch)) {
+    } else if (isInWindow(epoch)) {
       outcome = Outcome.NO_ROOM;
       if (epoch >= currentEpoch.getAsLong() - 1
           || (hasRoomForLateFrames() && (epochs.containsKey(epoch) || opens.test(epoch)))) {
@@ -178,8 +206,7 @@ public final class ReportStore {
   public void cachePast(LongPredicate opens, LongPredicate isPulled, List<Long> leastWorthFirst) {
     opensPast = opens;
     this.isPulled = isPulled;
-    evictionOrder.clear();
-    evictionOrder.addAll(leastWorthFirst);
+    evictionOrder = leastWorthFirst;
   }
 
   private EpochReports open(long epoch) {
@@ -203,10 +230,6 @@ public final class ReportStore {
     revoked = certificates(serials);
     this.spared = spared;
     epochs.forEach((epoch, held) -> held.drop(revoked, spared.apply(epoch)));
-  }
-
-  boolean isRevoked(long certificate) {
-    return revoked.contains(certificate);
   }
 
   /** As frames name them. */
@@ -240,7 +263,7 @@ public final class ReportStore {
     EpochReports dropped = epochs.remove(epoch);
     if (dropped != null) {
       frameBytes -= dropped.arena().bytes();
-      dropped.arena().release();
+      dropped.release();
       drops++;
     }
   }
@@ -258,17 +281,47 @@ public final class ReportStore {
     return pool.limitBytes() / (2L * copies) - frameBytes;
   }
 
-  /** Drops as many bytes of past epochs as the pool is short of. */
+  /** Whether frames take over a quarter of the pool, so that those on the disk leave it. */
+  public boolean wantsFramesSaved() {
+    return 4 * frameBytes > pool.limitBytes();
+  }
+
+  /**
+   * Frees the memory of past epochs. Those that are saved go early, since that loses nothing. If
+   * the pool is low all the same, unsaved spare copies go next, and this node's own switches last.
+   */
   public void evict() {
-    long shortBytes = pool.bytesBeyondLow();
-    while (shortBytes > 0
-        && !evictionOrder.isEmpty()
-        && (!isPulled.test(evictionOrder.element()) || pool.isNearlyFull())) {
-      EpochReports victim = epochs.get(evictionOrder.remove());
-      if (victim != null) {
-        shortBytes -= victim.arena().bytes();
+    Predicate<EpochReports> hasSavedOwn = held -> held.unsavedOwn().isEmpty();
+    evictWhile(
+        () -> wantsFramesSaved() || pool.isLow(),
+        hasSavedOwn.and(held -> held.unsavedSpares().isEmpty()));
+    evictWhile(pool::isLow, hasSavedOwn);
+    evictWhile(pool::isLow, held -> !isPulled.test(held.epoch()) || pool.isNearlyFull());
+    long shortBytes = pool.isNearlyFull() ? pool.bytesBeyondLow() : 0;
+    // What is left is being merged, and a merge fails if its epoch is dropped.
+    for (int i = 0; i < evictionOrder.size() && shortBytes > 0; i++) {
+      EpochReports held = epochs.get(evictionOrder.get(i));
+      if (held != null && held.arena().bytes() > 0) {
+        shortBytes -= held.arena().bytes();
         evicted.increment();
-        drop(victim.epoch());
+        drop(held.epoch());
+      }
+    }
+  }
+
+  private void evictWhile(BooleanSupplier isShort, Predicate<EpochReports> mayGo) {
+    for (int i = 0; i < evictionOrder.size() && isShort.getAsBoolean(); i++) {
+      EpochReports held = epochs.get(evictionOrder.get(i));
+      if (held != null
+          && held.arena().bytes() > 0
+          && !held.arena().isShared()
+          && mayGo.test(held)) {
+        evicted.increment(held.unsavedOwn().isEmpty() ? 0 : 1);
+        frameBytes -= held.arena().bytes();
+        held.leaveMemory();
+        if (held.bytes() == 0) {
+          drop(held.epoch());
+        }
       }
     }
   }

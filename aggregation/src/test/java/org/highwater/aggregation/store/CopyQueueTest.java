@@ -2,7 +2,6 @@ package org.highwater.aggregation.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +16,7 @@ class CopyQueueTest {
   private List<Integer> send(CopyQueue to, int frames) {
     List<Integer> queued = new ArrayList<>();
     for (int frame = 1; frame <= frames; frame++) {
-      to.add(new StoredFrame(from, 0, ByteBuffer.allocate(0), 0, FRAME_BYTES), frame * FRAME_BYTES);
+      to.add(new StoredFrame(from, 0, 0, FRAME_BYTES), frame * FRAME_BYTES);
       queued.add(to.frames().size());
     }
     return queued;
@@ -62,10 +61,7 @@ class CopyQueueTest {
     int fitting = (int) (CopyQueue.MAX_PRECAUTION_BYTES / FRAME_BYTES);
     for (int id = 0; id <= 2 * fitting; id++) {
       assertThat(queue.isQuickToCopy()).isTrue();
-      queue.add(
-          new StoredFrame(
-              new Contribution(id, id, 1, 0), 0, ByteBuffer.allocate(0), 0, FRAME_BYTES),
-          FRAME_BYTES);
+      queue.add(new StoredFrame(new Contribution(id, id, 1, 0), 0, 0, FRAME_BYTES), FRAME_BYTES);
     }
     assertThat(queue.frames()).hasSize(fitting);
     assertThat(queue.isQuickToCopy()).isFalse();

@@ -8,11 +8,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +31,9 @@ class SavedReportsTest implements ReportDisk {
   private ReportStore store;
   private SavedReports saved;
   private boolean diskIsFree = true;
+  private boolean isHalfFull;
+  private boolean isFull;
+  private int damagedRecord = -1;
   private int syncs;
 
   @BeforeEach
@@ -132,6 +137,116 @@ class SavedReportsTest implements ReportDisk {
     assertThat(store.epochs().get(EPOCH).whole().stream()).containsExactly(0);
   }
 
+  @Test
+  void aSavedEpochLeavesMemoryAndIsStillHeldAndCanBeReadBack() {
+    report(FLEET);
+    byte[] frame = framesOf(7).getFirst().message();
+    saveAndEvict();
+
+    assertThat(pool.usedBytes()).isZero();
+    assertThat(held().whole().cardinality()).isEqualTo(FLEET);
+    assertThat(held().fetch(framesOf(7))).isFalse();
+    saved.readBack();
+    endSaves();
+    assertThat(held().fetch(framesOf(7))).isTrue();
+    assertThat(framesOf(7).getFirst().message()).isEqualTo(frame);
+    assertThat(pool.usedBytes()).isEqualTo(ChunkPool.CHUNK_BYTES);
+  }
+
+  @Test
+  void anEpochThatIsBeingMergedStaysInMemory() {
+    report(FLEET);
+    held().arena().retain();
+    saveAndEvict();
+
+    assertThat(held().fetch(framesOf(7))).isTrue();
+  }
+
+  @Test
+  void aStartKnowsItsReportsAndWhichAreItsOwnWithoutReadingTheirFrames() {
+    report(4);
+    saveAndEvict();
+    start();
+    saved.restoreUpTo(EPOCH);
+
+    assertThat(held().whole().stream()).containsExactly(0, 1, 2, 3);
+    assertThat(held().own().stream()).containsExactly(0, 2);
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void spareCopiesGiveWayToItsOwnSwitchesOnTheDiskAndThenInMemory() {
+    isHalfFull = true;
+    report(3 * FLEET);
+    saveAndEvict();
+
+    assertThat(pool.usedBytes()).isZero();
+    assertThat(held().whole()).isEqualTo(held().own());
+    assertThat(held().whole().cardinality()).isEqualTo(Math.ceilDiv(3 * FLEET, 2));
+    assertThat(store.lacks(EPOCH, 1, 1)).isTrue();
+  }
+
+  @Test
+  void whatAFullDiskRefusedStaysInMemoryAndIsSavedOnceThereIsRoom() {
+    isFull = true;
+    report(FLEET);
+    saveAndEvict();
+    assertThat(held().fetch(framesOf(7))).isTrue();
+
+    isFull = false;
+    saveAndEvict();
+    assertThat(written.get(EPOCH)).hasSize(FLEET);
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void aReportThatTheDiskHasDamagedIsLackedAndCanBeSentAgain() {
+    report(FLEET);
+    saveAndEvict();
+    damagedRecord = 0;
+    held().fetch(framesOf(0));
+    saved.readBack();
+    endSaves();
+
+    assertThat(held().whole().cardinality()).isEqualTo(FLEET - 1);
+    assertThat(held().excused().stream()).isEmpty();
+    assertThat(store.lacks(EPOCH, 0, 1)).isTrue();
+    report(1);
+    assertThat(held().whole().cardinality()).isEqualTo(FLEET);
+  }
+
+  @Test
+  void reportsThatAFrozenDiskDoesNotGiveBackAreLacked() {
+    report(FLEET);
+    saveAndEvict();
+    held().fetch(framesOf(0));
+    saved.readBack();
+    held().fetch(framesOf(2));
+    for (int call = 0; call < SavedReports.PATIENCE; call++) {
+      saved.follow();
+    }
+    assertThat(held().whole().cardinality()).isEqualTo(FLEET);
+
+    saved.follow();
+    assertThat(store.lacks(EPOCH, 0, 1)).isTrue();
+    assertThat(store.lacks(EPOCH, 2, 1)).isTrue();
+  }
+
+  private void saveAndEvict() {
+    saved.follow();
+    endSaves();
+    store.cachePast(_ -> true, _ -> true, List.of(EPOCH));
+    store.evict();
+  }
+
+  private EpochReports held() {
+    return store.epochs().get(EPOCH);
+  }
+
+  private List<StoredFrame> framesOf(int device) {
+    return held().wholeContribution(device).frames();
+  }
+
   /** Each switch's certificate has its id as the serial number. */
   private void report(int switches) {
     List<byte[]> frames = new ArrayList<>();
@@ -150,14 +265,42 @@ class SavedReportsTest implements ReportDisk {
   }
 
   @Override
-  public Map<Long, List<byte[]>> takeSaved() {
-    return new TreeMap<>(written);
+  public Map<Long, List<Entry>> takeSaved() {
+    Map<Long, List<Entry>> entries = new TreeMap<>();
+    written.forEach(
+        (epoch, records) -> {
+          List<Entry> all = entries.computeIfAbsent(epoch, _ -> new ArrayList<>());
+          for (byte[] record : records) {
+            byte[] head = Arrays.copyOf(record, SavedReports.headLength(record));
+            all.add(new Entry(new Place(0, all.size(), record.length), head));
+          }
+        });
+    return entries;
   }
 
   @Override
-  public void save(long epoch, Iterable<byte[]> records, Runnable onDone) {
-    records.forEach(written.computeIfAbsent(epoch, unused -> new ArrayList<>())::add);
-    running.add(onDone);
+  public boolean isHalfFull() {
+    return isHalfFull;
+  }
+
+  @Override
+  public void save(long epoch, List<byte[]> records, Consumer<List<Place>> onDone) {
+    List<byte[]> all = written.computeIfAbsent(epoch, _ -> new ArrayList<>());
+    List<Place> places = new ArrayList<>();
+    for (byte[] record : isFull ? List.<byte[]>of() : records) {
+      places.add(new Place(0, all.size(), record.length));
+      all.add(record);
+    }
+    running.add(() -> onDone.accept(places));
+  }
+
+  @Override
+  public void read(long epoch, List<Place> places, Consumer<Map<Place, byte[]>> onDone) {
+    Map<Place, byte[]> records = new HashMap<>();
+    places.stream()
+        .filter(place -> place.offset() != damagedRecord)
+        .forEach(place -> records.put(place, written.get(epoch).get((int) place.offset())));
+    running.add(() -> onDone.accept(records));
   }
 
   @Override

@@ -62,7 +62,12 @@ final class BacklogRun {
 
   /** With the fleet and the faults that the seed chooses. */
   static BacklogRun drawn(long seed, List<FaultKind> kinds, @Nullable Consumer<String> narrator) {
-    UnhealthyFleet fleet = UnhealthyFleet.drawn(new SplittableRandom(~seed));
+    return drawn(seed, UnhealthyFleet.drawn(new SplittableRandom(~seed)), kinds, narrator);
+  }
+
+  /** With the faults that the seed chooses. */
+  static BacklogRun drawn(
+      long seed, UnhealthyFleet fleet, List<FaultKind> kinds, @Nullable Consumer<String> narrator) {
     BacklogRun run = new BacklogRun(seed, fleet, narrator);
     run.timeline.tell(fleet::toString);
     run.kinds = kinds;
@@ -124,6 +129,13 @@ final class BacklogRun {
         faults.all(),
         checks,
         violations);
+  }
+
+  /** How often a coordinator has dropped frames that its switches may have to send again. */
+  double evictions() {
+    return cluster.seen.metrics.stream()
+        .mapToDouble(each -> each.get("highwater.epochs.evicted").counter().count())
+        .sum();
   }
 
   private void runUntilCalm() {

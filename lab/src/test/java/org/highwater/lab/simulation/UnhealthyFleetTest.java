@@ -167,6 +167,27 @@ class UnhealthyFleetTest {
     assertKept(Promise.ENVELOPE, ONE_DEAD, run -> run.then(KILL_ALL_COORDINATORS, ANY, 120_000));
   }
 
+  /** The lagging switch's reports come while a third of the contributors are out of reach. */
+  @Test
+  void lastRevisionsAreNotDegradedByASitesCutBesideALaggingSwitch() {
+    UnhealthyFleet fleet = new UnhealthyFleet(true, Lag.EXPORTS, POOL_EPOCHS / 2, 60);
+    for (UnhealthyFleet each : List.of(fleet, fleet.withAmpleDisks())) {
+      assertKept(Promise.ENVELOPE, each, run -> run.then(CUT_SITE, BUSY, 27_000));
+    }
+  }
+
+  @Test
+  void withAmpleDisksNoReportIsDroppedThroughASitesCutAndAKillOfAllCoordinators() {
+    BacklogRun run =
+        new BacklogRun(1, UNHEALTHY.withAmpleDisks(), null)
+            .then(CUT_SITE, BUSY, 27_000)
+            .after(50_000)
+            .then(KILL_ALL_COORDINATORS, ANY, 4_000);
+
+    assertThat(violations(run.finish())).isEmpty();
+    assertThat(run.evictions()).isZero();
+  }
+
   @Test
   void anUnhealthyFleetLosesNothingThroughSeededFaults() {
     Scenario scenario = Scenario.UNHEALTHY_FLEET;

@@ -20,9 +20,20 @@ public record FrameHead(long epoch, int sequence, @Nullable EpochTrailer seal) {
 
   /** From the rest of a buffer that has an array. The buffer does not move. */
   public static FrameHead read(ByteBuffer message) {
+    return read(sourceOf(message));
+  }
+
+  /** Where in such a buffer's array the head ends. */
+  public static int endIn(ByteBuffer message) {
+    ByteSource source = sourceOf(message);
+    read(source);
+    return source.position();
+  }
+
+  private static ByteSource sourceOf(ByteBuffer message) {
     byte[] bytes = message.array();
     int from = message.arrayOffset() + message.position();
-    return read(new ByteSource(bytes).reset(bytes, from, from + message.remaining()));
+    return new ByteSource(bytes).reset(bytes, from, from + message.remaining());
   }
 
   static FrameHead read(ByteSource source) {

@@ -76,7 +76,11 @@ public final class SimulatedCluster {
   /** By id, the frames in each report of a {@link PaddingSwitch} that starts from now on. */
   IntUnaryOperator paddingFrames = id -> PaddingSwitch.FRAMES;
 
+  /** Without them, coordinators allow for the longest export delay. */
+  boolean paddingSendsStatistics;
+
   public SimulatedCluster(Scenario scenario, Timeline timeline, SplittableRandom random) {
+    paddingSendsStatistics = scenario == Scenario.UNHEALTHY_FLEET;
     this.scenario = scenario;
     this.timeline = timeline;
     seen = new Observations(timeline);
@@ -297,7 +301,7 @@ public final class SimulatedCluster {
               host,
               SimulatedSpool.on(host),
               random);
-      padding.sendsStatistics = scenario == Scenario.UNHEALTHY_FLEET;
+      padding.sendsStatistics = paddingSendsStatistics;
       host.loop(padding::poll);
       return;
     }

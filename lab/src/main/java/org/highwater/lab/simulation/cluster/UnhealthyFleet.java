@@ -3,6 +3,7 @@ package org.highwater.lab.simulation.cluster;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.aggregation.store.SavedReports;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
@@ -14,11 +15,13 @@ import org.highwater.traffic.RecordSource;
  * three switches count light traffic, and the other six send padding: one much, two at 30% of their
  * uplinks, and three at 12%.
  *
- * @param poolEpochs a coordinator's pool is as large as so many epochs of the whole fleet's
- *     reports, and its report files a quarter of that, as in the product
+ * @param poolEpochs a coordinator's pool is as large as so many epochs of the whole fleet's reports
  * @param busyPercent how much of its uplink the {@link #BUSY} switch uses. No other uses more
+ * @param hasAmpleDisks whether report files may take all that the product allows them, or only a
+ *     quarter of the pool's size, so that switches must send again what the pool drops
  */
-public record UnhealthyFleet(boolean hasDeadSwitch, Lag lag, int poolEpochs, int busyPercent) {
+public record UnhealthyFleet(
+    boolean hasDeadSwitch, Lag lag, int poolEpochs, int busyPercent, boolean hasAmpleDisks) {
   /** Why a switch seals each epoch a minute after its close. */
   public enum Lag {
     NONE,
@@ -46,6 +49,16 @@ public record UnhealthyFleet(boolean hasDeadSwitch, Lag lag, int poolEpochs, int
   static final int COUNTING_SWITCHES = 3;
   private static final int DEATH_MS = 22_000;
 
+  /** With small disks. */
+  public UnhealthyFleet(boolean hasDeadSwitch, Lag lag, int poolEpochs, int busyPercent) {
+    this(hasDeadSwitch, lag, poolEpochs, busyPercent, /* hasAmpleDisks= */ false);
+  }
+
+  public UnhealthyFleet withAmpleDisks() {
+    return new UnhealthyFleet(
+        hasDeadSwitch, lag, poolEpochs, busyPercent, /* hasAmpleDisks= */ true);
+  }
+
   public static UnhealthyFleet drawn(SplittableRandom random) {
     Lag lag = random.nextBoolean() ? Lag.EXPORTS : Lag.BEHIND;
     return new UnhealthyFleet(true, lag, POOL_EPOCHS, random.nextInt(30, 61));
@@ -56,7 +69,10 @@ public record UnhealthyFleet(boolean hasDeadSwitch, Lag lag, int poolEpochs, int
     cluster.paddingFrames = this::frames;
     for (CoordinatorProcess coordinator : cluster.coordinators) {
       coordinator.poolBytes = poolEpochs * epochBytes();
-      coordinator.disk.limitBytes = coordinator.poolBytes / 4;
+      coordinator.disk.limitBytes =
+          hasAmpleDisks
+              ? SavedReports.POOLS_ON_DISK * coordinator.poolBytes
+              : coordinator.poolBytes / 4;
     }
     if (hasDeadSwitch) {
       cluster.timeline.after(

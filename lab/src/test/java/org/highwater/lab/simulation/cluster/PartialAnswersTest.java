@@ -2,11 +2,13 @@ package org.highwater.lab.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.check.Findings;
 import org.highwater.lab.check.Promise;
+import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
 import org.highwater.lab.simulation.invariant.Invariant;
@@ -125,6 +127,30 @@ class PartialAnswersTest {
     cluster.switches.get(2).pause(20_000);
 
     assertThat(waitMs(FIRST + 3)).isLessThan(wholeMs + 30);
+  }
+
+  /** After a cut of 45 s, switch 3 sends its backlog at under half the rate of switch 2. */
+  @Test
+  void aCostlyEpochOfABacklogIsRevisedOnceForAllTheSwitchesThatAreSendingIt() {
+    timeline.at(timeline.nowMs(), () -> cluster.paddingSendsStatistics = true);
+    start(Scenario.FULL_LINKS, 4, FIRST);
+    Faults faults = new Faults();
+    for (int id : List.of(2, 3)) {
+      faults.add(
+          cluster,
+          FaultKind.CUT_SWITCH,
+          id,
+          timeline.nowMs() + 1,
+          45_000,
+          new SplittableRandom(id));
+    }
+    cluster.switches.get(3).outbound.setBytesPerSecond(170_000);
+    timeline.runUntil(Epochs.startMs(FIRST) + 80_000);
+
+    long query = cluster.seen.queries.keySet().iterator().next();
+    assertThat(cluster.seen.revisions(query, FIRST))
+        .extracting(revision -> revision.answer().missing().toString())
+        .containsExactly("2-3", "");
   }
 
   private long waitMs(long epoch) {
