@@ -8,7 +8,7 @@
 
 **Fix.** The folder names its cluster, by an empty file `cluster-ID`. Once a coordinator has caught up, it keeps the reports if that is its cluster or one that it carries on from, which is the rule that switches follow. The id was first the file's content, but then one bad bit would have cost all saved reports. A folder of 0.2.0 has no name, so `join` still deletes that.
 
-The last two or three epochs before a stop are only in memory, as the tester noted. That is unchanged.
+The last two or three epochs before a stop are only in the coordinators' memory, as the tester noted. A restarted switch [has them too](K-3001-a-restart-loses-undelivered-reports.md), but took them for another cluster's, since a resize changes the id. It now sends them to a cluster that carries on from theirs (`ReportHandoverTest.reportsAreSentToAClusterThatCarriesOnFromTheirs`).
 
 **Test.** `ReportFilesTest.reportsPassToAClusterThatCarriesOnFromTheirsAndToNoOther` and `CoordinatorTest.anOrderToJoinLeavesTheSavedReportsIfTheyNameTheirCluster`.
 

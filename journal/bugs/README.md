@@ -809,7 +809,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-3705](L-3705-slow-voters-drop-reports.md). While most voters' clocks were over 30 s slow, every report was acknowledged and dropped
 - [L-3706](L-3706-suspended-voters-drop-reports.md). After a suspension, coordinators acknowledged reports and dropped them
 - [L-3702](L-3702-outage-outlasts-the-retention.md). An outage that was longer than the retention lost waiting reports
-- [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s
+- [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s (open beyond 90 s)
 - [PF-4101](PF-4101-dead-switch-beside-a-dead-coordinator.md). A switch that died while a coordinator was down stopped every series for ten minutes
 - [V-3001](V-3001-backlog-at-full-size.md). At full size, a backlog is worked off too slowly, and can lose reports (open)
 - [V-3003](V-3003-revisions-degraded-by-dropped-reports.md). Coordinators drop reports that a revision needs (open)

@@ -14,6 +14,8 @@ Those of [F-3502](F-3502-cut-beside-a-dead-switch.md) and [F-3504](F-3504-long-o
 
 [Backlogs are pulled](../owed-reports.md), and the cut's epochs now get every switch. But [on recorded `kestrel`](../runs/an-unhealthy-kestrel.md) epochs were finished at under half of real time, so a backlog beside a lagging switch may not end until its epochs are given up after an hour. And 13 epochs after a kill of all coordinators lost up to 20 busy switches, perhaps to a stalled disk.
 
+[Open epochs now wait on the disk](../open-epochs-on-disk.md), so a backlog evicts nothing that must be sent again, and a costly epoch is no longer merged for each few switches that come.
+
 ## Test
 
-`UnhealthyFleetTest` and `UnhealthyFleetIT` show the part that is fixed. What remains has shown only at full size, and has no marked test.
+`UnhealthyFleetTest.withAmpleDisksNoReportIsDroppedThroughASitesCutAndAKillOfAllCoordinators` counts 43 evictions if saved frames are dropped like any others, and none now. `PartialAnswersTest.aCostlyEpochOfABacklogIsRevisedOnceForAllTheSwitchesThatAreSendingIt` fails without the wait. The 13 epochs' loss has shown only at full size, which has not been run on this design, and has no marked test.

@@ -14,7 +14,9 @@ An evicted epoch's contributors were never asked for their reports again, so a l
 
 [They are asked again](../owed-reports.md), and an extension that has no deadline waits for them. [At full size](../runs/an-unhealthy-kestrel.md) every last revision was then `ok`.
 
-An extension is still made if a contributor whose report was dropped is silent, if it takes over two minutes to send it again, or if the late report came within 30 s and the others are not back in 5 s. Seeds 3 and 5 of `lab sim --scenario UNHEALTHY_FLEET` show degraded extensions, in repeated cuts of a site.
+[With real switches](../runs/real-fleet-traced.md#a-sites-cut), a site's cut still degraded six epochs: the crowded pools had made no copies, and the extension did not wait for the contributors that were cut off. [Open epochs now wait on the disk](../open-epochs-on-disk.md), which leaves room for their copies, and an extension without a deadline waits for a silent contributor for as long as its claim lasts, up to two minutes.
+
+An extension is still made if a report is on no disk within reach, and either the late report came within 30 s, or the contributor takes over two minutes to bring its own. That takes disks that are too slow or too small, or a holder that fails before its copies are made.
 
 ## Test
 
