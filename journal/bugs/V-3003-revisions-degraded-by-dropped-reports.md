@@ -20,4 +20,4 @@ An extension is still made if a report is on no disk within reach, and either th
 
 ## Test
 
-`UnhealthyFleetTest.lastRevisionsAreNotDegraded` shows the part that is fixed. The rest has no marked test.
+`UnhealthyFleetTest.lastRevisionsAreNotDegraded` and `lastRevisionsAreNotDegradedByASitesCutBesideALaggingSwitch` show the part that is fixed. The second has ten degraded revisions without the wait for silent contributors. The rest has no marked test.

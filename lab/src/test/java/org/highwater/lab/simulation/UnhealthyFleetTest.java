@@ -167,13 +167,16 @@ class UnhealthyFleetTest {
     assertKept(Promise.ENVELOPE, ONE_DEAD, run -> run.then(KILL_ALL_COORDINATORS, ANY, 120_000));
   }
 
-  /** The lagging switch's reports come while a third of the contributors are out of reach. */
+  /**
+   * The pools have no room for spare copies, and the lagging switch's reports come while a third of
+   * the contributors are out of reach.
+   */
   @Test
   void lastRevisionsAreNotDegradedByASitesCutBesideALaggingSwitch() {
-    UnhealthyFleet fleet = new UnhealthyFleet(true, Lag.EXPORTS, POOL_EPOCHS / 2, 60);
-    for (UnhealthyFleet each : List.of(fleet, fleet.withAmpleDisks())) {
-      assertKept(Promise.ENVELOPE, each, run -> run.then(CUT_SITE, BUSY, 27_000));
-    }
+    assertKept(
+        Promise.ENVELOPE,
+        new UnhealthyFleet(false, Lag.EXPORTS, POOL_EPOCHS / 2, 30),
+        run -> run.then(CUT_SITE, 2, 55_000));
   }
 
   @Test
