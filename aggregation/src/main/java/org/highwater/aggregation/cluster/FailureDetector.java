@@ -128,7 +128,7 @@ final class FailureDetector {
       majority.stoodStill(now);
     }
     if (gapMs > Suspicion.CALM_MS) {
-      suspicion.cover(ranMs, now);
+      suspicion.noteAway(ranMs, now);
     }
     ranMs = now;
   }
@@ -294,7 +294,9 @@ final class FailureDetector {
     boolean isOut = !next.contains(name) || !majority.isReached();
     boolean lasts = outlasts(suspicion, isOut, now);
     dismissed = isOut && (lasts || dismissed || hasLeft(statements.own(), next));
-    reviewHoldDown(next, states, lasts || absence == LinkState.Absence.HOLD_DOWN, now);
+    // A site that returns from a cut still has its switches, whose reports only it can merge.
+    boolean isUnsound = lasts && !suspicion.isOneOutage();
+    reviewHoldDown(next, states, isUnsound || absence == LinkState.Absence.HOLD_DOWN, now);
     if (absence != statements.own().getAsksFor()) {
       // The heartbeat that ends its peers' complaints must carry the request already.
       statements.setOwn(statements.own().toBuilder().setAsksFor(absence).build());
@@ -335,7 +337,7 @@ final class FailureDetector {
   }
 
   private void reviewHoldDown(
-      MembershipView next, List<LinkState> states, boolean lasts, long now) {
+      MembershipView next, List<LinkState> states, boolean isUnsound, long now) {
     // Its links were then late because the others were away, and it may hold what the switches
     // sent.
     boolean afterOutage =
@@ -349,7 +351,7 @@ final class FailureDetector {
     if (!afterOutage
         && next.blamed().contains(name)
         && linksRecentlyLate(name, states) > 1
-        && lasts
+        && isUnsound
         && !monitor.areLinksPaced()) {
       askFor(LinkState.Absence.HOLD_DOWN, now);
     } else if (absence == LinkState.Absence.HOLD_DOWN && (afterOutage || next.contains(name))) {
@@ -374,10 +376,14 @@ final class FailureDetector {
    * everybody is out now and then, so only an unbroken absence counts.
    */
   private boolean outlasts(Suspicion of, boolean isOut, long now) {
-    if (!isOut && monitor.load().isOverload()) {
+    if (isOut) {
+      return of.noteOut(now) >= TimeBudget.SILENCE_MS - budget.suspicionMs();
+    }
+    of.noteIn(now);
+    if (monitor.load().isOverload()) {
       of.end();
     }
-    return isOut && of.renew(now) >= TimeBudget.SILENCE_MS - budget.suspicionMs();
+    return false;
   }
 
   /** Whether a suspect has closed its connections, has left, or is silent to one in the view. */

@@ -13,22 +13,33 @@ final class Suspicion {
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private long sinceMs;
-  private long lastMs = NEVER;
+  private long outMs = NEVER;
+  private long inMs = NEVER;
 
   /** The coordinator is out of the view now. Returns how long ago the suspicion began. */
-  long renew(long now) {
-    sinceMs = now - lastMs > CALM_MS ? now : sinceMs;
-    lastMs = now;
+  long noteOut(long now) {
+    sinceMs = now - outMs > CALM_MS ? now : sinceMs;
+    outMs = now;
     return now - sinceMs;
   }
 
-  void end() {
-    lastMs = NEVER;
+  void noteIn(long now) {
+    inMs = now;
   }
 
-  /** The coordinator was away from then until now. */
-  void cover(long fromMs, long now) {
-    renew(fromMs);
-    lastMs = now;
+  /** The coordinator stood still from then until now. */
+  void noteAway(long fromMs, long now) {
+    noteOut(fromMs);
+    outMs = now;
+    inMs = NEVER;
+  }
+
+  void end() {
+    outMs = NEVER;
+  }
+
+  /** Whether the coordinator left the view once, and has run without a break ever since. */
+  boolean isOneOutage() {
+    return inMs != NEVER && inMs <= sinceMs;
   }
 }

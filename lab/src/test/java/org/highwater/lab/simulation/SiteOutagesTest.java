@@ -83,6 +83,19 @@ class SiteOutagesTest {
     }
   }
 
+  /** Only its own coordinators hold what its switches have sent of the open epoch. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 7})
+  void aSiteThatReturnsIsInTheViewByTheNextClose(long seed) {
+    start(seed);
+    cutOffUntil(LOST + 2);
+    timeline.runUntil(Epochs.closeMs(LOST + 3));
+
+    assertThat(cluster.seen.metrics)
+        .extracting(each -> (int) each.get("highwater.view.members").gauge().value())
+        .containsOnly(cluster.coordinators.size());
+  }
+
   @Test
   void aSiteWithMoreCoordinatorsThanMayFailIsLostAsQuicklyAsAnyOther() {
     start(Scenario.MANY_SITES, 1);
