@@ -41,6 +41,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [The packet path](packet-path.md)
 - [Less to do just after the close](early-flush.md)
 - [A switch in a small process that starts warm](switch-process.md)
+- [A switch in a process of its own, and a cold cluster's first epoch](a-switch-by-itself.md)
 - [A spool on disk behind the send buffer](spool.md)
 
 ## Admission

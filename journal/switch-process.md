@@ -3,6 +3,8 @@
 **Outcome.** A switch process peaks at about 88 MB, where the JVM's defaults took over 150, chiefly because it runs the optimising compiler alone. That makes new code slow, so a switch runs synthetic traffic for up to 3 s before it connects.
 **The goal of 64 MB is not met, and the first epoch still takes five times as long as a later one.**
 
+[Later work](a-switch-by-itself.md) brought the quick compiler back, and gave 25 MB for processor time.
+
 The parts, in the order of the work:
 
 1. [A switch in a small process](#a-switch-in-a-small-process)

@@ -814,6 +814,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [V-3001](V-3001-backlog-at-full-size.md). At full size, a backlog is worked off too slowly, and can lose reports (open)
 - [V-3003](V-3003-revisions-degraded-by-dropped-reports.md). Coordinators drop reports that a revision needs (open)
 - [V-3004](V-3004-slow-return-after-a-power-cut.md). After all coordinators restart, a large fleet's answers are late and lack switches (open)
+- [V-3005](V-3005-a-cold-clusters-first-answers.md). A cold cluster's first answers have a fifth of the switches, and one is late (open)
+- [V-3007](V-3007-submissions-take-seconds.md). Submissions take 1.9 s at the median in a large fleet (open)
+- [V-3008](V-3008-the-mix-one-by-one.md). Submitting 500 queries one by one takes over 27 s (open)
 - [R-4402](R-4402-restart-beside-a-dead-switch-and-coordinator.md). A restart beside a long-dead switch and a dead coordinator stopped every series for ten minutes
 - [PF-4102](PF-4102-cancelled-windows-fill-the-heap.md). While epochs stayed open, cancelled windows filled the heap
 - [K-3001](K-3001-a-restart-loses-undelivered-reports.md). A switch's restart lost the reports that it had not delivered
