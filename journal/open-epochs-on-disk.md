@@ -36,6 +36,30 @@ A frame is in memory, on the disk, or both, and in each case it is *held*: its c
 
 **Revisions of a backlog wait for each other** (`RevisionTiming`). A costly epoch that is past its time for late reports is not merged while a switch that it lacks is known to be sending, until its age has doubled. And an extension without a deadline waits for contributors that are cut off, as it did for those that are sending.
 
+## On real processes
+
+One run of recorded `kestrel` with 300 switches, three coordinators in three sites, a dead switch and a lagging one, through a site's cut of 27 s and a kill of all coordinators. Each pool was 450 MB. All processes shared four cores of a busy machine, so **it says nothing about the deadline,** and the old code was not run beside it.
+
+```sh
+highwater lab bench --profile kestrel --switches 300 --seed 25406 --recorded --smooth --coordinators 3 --sites 3 --round-trip-ms 90 --unhealthy --fault cut-then-kill-all --epochs 42 --warm-up 3 --oracle-seconds 0 --coordinator-jvm=-Xmx900m --coordinator-jvm=-Xms500m
+```
+
+| | |
+| --- | --- |
+| answers and revisions that differed from one process's merge | 0 of 56,601 |
+| epochs whose last revision lacks a living switch | 0 of 42 |
+| `ok`: first answers; last revisions | 87.1%; 100% |
+| the cut was in revisions; the kill's epochs were | 27 s after its end; 195 s after all were ready |
+| reports in memory, at the peak; a coordinator's disk | 323 MB; 1,012 MB |
+| evictions and unreadable frames, at the one coordinator that was read, 150 s after its restart | 0 |
+| first answers that lacked healthy switches | 20 of 42, most of them after the restart ([V-3004](bugs/V-3004-slow-return-after-a-power-cut.md)) |
+
+## What it costs
+
+- The store is seldom crowded now, so beside a lagging switch every epoch is copied and written, where many were neither. What that costs first answers at full size was not measured.
+- A backlog's first reports can wait for its last, until their epoch's age has doubled.
+- If a contributor and every copy of its report are out of reach, a report that came over 30 s late waits up to two minutes for them. A router's exports are promised a revision in 10 s, so that trades a late revision against a `degraded` one ([M-901](bugs/M-901-slow-switch-waits-for-a-dead-home.md)).
+
 ## What was weighed
 
 | option | why not |

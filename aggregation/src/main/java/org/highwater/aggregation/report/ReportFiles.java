@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -34,6 +35,8 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportDisk;
+import org.highwater.aggregation.store.SavedReports;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.wire.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -272,9 +275,17 @@ final class ReportFiles implements ReportDisk {
 
   /** How much more the files may take. */
   private long roomBytes() {
-    long mostBytes = Math.min(limitBytes, folder.toFile().getUsableSpace() / FREE_SPACE_DIVISOR);
+    File disk = folder.toFile();
+    long mostBytes = Math.min(limitBytes, shareOf(disk.getUsableSpace(), disk.getTotalSpace()));
     isHalfFull = 2 * totalBytes > mostBytes;
     return mostBytes - totalBytes;
+  }
+
+  /** Only a revision frees these files, so they must not be what leaves no room for one. */
+  static long shareOf(long freeBytes, long diskBytes) {
+    boolean staysAmple =
+        DiskRoom.of(freeBytes - 2L * SavedReports.SLICE_BYTES, diskBytes) == DiskRoom.AMPLE;
+    return staysAmple ? freeBytes / FREE_SPACE_DIVISOR : 0;
   }
 
   @Override

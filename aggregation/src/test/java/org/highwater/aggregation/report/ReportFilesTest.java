@@ -114,6 +114,12 @@ class ReportFilesTest {
     assertThat(metrics.counter("highwater.frames.unreadable").count()).isOne();
   }
 
+  @Test
+  void reportsDoNotTakeTheRoomThatTheirRevisionsNeed() {
+    assertThat(ReportFiles.shareOf(40L << 30, 100L << 30)).isEqualTo(10L << 30);
+    assertThat(ReportFiles.shareOf(390L << 20, 100L << 30)).isZero();
+  }
+
   private static List<byte[]> savedIn(ReportFiles files) {
     return read(files, files.takeSaved().get(7L).stream().map(ReportDisk.Entry::place).toList());
   }
