@@ -37,3 +37,10 @@ A recording of `kestrel,switches=1000` with seed 402817 and 423 queries, merged 
 
 In the same proportion, the real fleet's 46 MB become about 6. A storm gains little: its early counts were only 4 to 8 MB, beside 27 MB of sketches and 14 MB of counts.
 A reducer holds the sets on its heap for up to 5 s after the close.
+
+## Under faults
+
+The simulations' epochs are too small to be combined ahead, so a temporary patch took away the `Precombiner`'s least sizes. `SimulationTest` then sent 21,605 partitions' sets ahead. Merges used them 20,657 times, and found another reducer 611 times. No answer was wrong.
+One of its tests, `failuresOnFullLinksCostOnlyContributors`, failed with a report that reached no revision. It failed in that way before this change too, though for another switch.
+
+No run on real processes has sent a set ahead yet. Our four cores gave each coordinator one, and at 400 and 1,000 switches most seals missed the cutoff. At 1,000 they did so without the change too.
