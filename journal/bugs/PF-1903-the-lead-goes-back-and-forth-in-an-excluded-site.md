@@ -1,6 +1,6 @@
 # PF-1903. Two coordinators of an excluded site pass the lead back and forth
 
-**Open.** A cut between the leader's site and one other can make an answer late.
+**Open.** A cut between the leader's site and one other can make an answer late. The exchange of the lead is fixed in the simulation, and the real run has not been repeated.
 
 ## How it showed
 
@@ -18,6 +18,11 @@ A leader that is out of the view hands over to the follower with the newest log.
 On real processes the same seed had one hand-over, and still failed: that epoch took 3,458 ms, and lacked healthy switches. The killed leader's epoch then had only 32% of the switches, where the first run had all.
 It was not kept. A named transfer has a longer timeout than a resignation, and no fallback, which may slow the loss of a whole site.
 
+## Fix
+
+A leader now [hands over only once it is dismissed](../suspicion.md). It names a voter in the view if it reaches another that is not, and otherwise resigns as before. So a lossy leader and a lost site keep the quicker way.
+At a round trip of 300 ms the hand-over comes up to 210 ms later.
+
 ## Test
 
-None yet, beyond those two commands. At `a666d43f`, `lab sim --scenario FAR_SITES --kinds KILL_A_THIRD,CUT_FROM_PEERS --seeds 1-300` fails one seed, 27, in a like way: two coordinators are cut off within 130 ms of a close, and a first answer lacks two healthy switches. That seed passed at `ef18d310`, and its cause was not traced.
+`SuspicionTest.theLeadLeavesASiteThatIsOutOfTheViewInOneStep` had two changes of leader in two of its seven runs, and now has at most one. At `a666d43f`, `lab sim --scenario FAR_SITES --kinds KILL_A_THIRD,CUT_FROM_PEERS --seeds 1-300` fails one seed, 27, in a like way: two coordinators are cut off within 130 ms of a close, and a first answer lacks two healthy switches. That seed passed at `ef18d310`, and its cause was not traced.

@@ -76,30 +76,40 @@ class SuspicionTest {
     assertThat(homes()).doesNotContain(home);
   }
 
+  /** The leader and its neighbour can send nothing to the other site of two coordinators. */
   @Test
   void theLeadLeavesASiteThatIsOutOfTheViewInOneStep() {
-    for (int sinceCloseMs = 0; sinceCloseMs < 400; sinceCloseMs += 50) {
-      start(Scenario.FAR_SITES, 7, sinceCloseMs);
-      List<Host> leaders = new ArrayList<>(List.of(requireNonNull(cluster.consensus.leader())));
-      List<Host> site = cluster.siteOf(leaders.getFirst());
-      Host far =
-          cluster.coordinatorHosts().stream()
-              .filter(each -> !site.contains(each))
-              .toList()
-              .getFirst();
-      for (Host from : site) {
-        cluster.siteOf(far).forEach(to -> cluster.network.way(from, to).cuts++);
-      }
-      while (timeline.nowMs() < Epochs.closeMs(EPOCH + 1)) {
-        timeline.runUntil(timeline.nowMs() + 1);
-        Host leader = cluster.consensus.leader();
-        if (leader != null && leader != leaders.getLast()) {
-          leaders.add(leader);
+    List<Integer> changes = new ArrayList<>();
+    for (long seed = 1; seed <= 40; seed++) {
+      start(Scenario.FAR_SITES, seed, -3 * Epochs.LENGTH_MS);
+      if (cluster.coordinators.size() == 5) {
+        timeline.runUntil(Epochs.closeMs(EPOCH - 1) + 126);
+        int leadersSite = cluster.coordinatorHosts().indexOf(cluster.consensus.leader()) % 3;
+        if (leadersSite < 2) {
+          List<Host> far = cluster.siteOf(cluster.coordinatorHosts().get(1 - leadersSite));
+          for (Host from : cluster.siteOf(requireNonNull(cluster.consensus.leader()))) {
+            far.forEach(to -> cluster.network.way(from, to).cuts++);
+          }
+          changes.add(changesOfLeaderUntil(Epochs.closeMs(EPOCH - 1) + Epochs.DEADLINE_MS));
         }
       }
-
-      assertThat(leaders).hasSize(2);
     }
+
+    assertThat(changes).contains(1).allMatch(each -> each <= 1);
+  }
+
+  private int changesOfLeaderUntil(long endMs) {
+    int changes = 0;
+    Host last = cluster.consensus.leader();
+    while (timeline.nowMs() < endMs) {
+      timeline.runUntil(timeline.nowMs() + 1);
+      Host leader = cluster.consensus.leader();
+      if (leader != null && leader != last) {
+        last = leader;
+        changes++;
+      }
+    }
+    return changes;
   }
 
   private void start(Scenario scenario, long seed, int sinceCloseMs) {
