@@ -63,5 +63,5 @@ So the silence stays at 750 ms, and **a stall of a second still moves its switch
 
 - **Workers that are slow, but keep ending tasks, are never suspected,** so their node holds up every merge. `lab sim --seeds 719` shows it: the last resort answers with one switch of six. At `3783035d` that seed passed, because no task happened to end for 240 ms.
   Timing how long each task waits to begin mended the seed, but took a shared processor's queue for starvation, and failed `mergesThatCannotBeOnTimeLeaveTheProcessorsToTheLastResort`. Timing only tasks that were overtaken could never act on a real pool, which is first in, first out. Neither was kept. The merge itself must find its slow participant.
-- The marked tests of R-10, K-3, PF-4 and K-65 fail as before.
+- The marked tests of R-10, K-3, PF-4 and K-65 still fail. That of [K-64](bugs/K-64-simulations-pass-by-their-seed.md) passes.
 - K-3029 and K-3030 were not run at their size. A returning site now rejoins by the next close (`SiteOutagesTest`), which removes one reason for its switches to be missing. That they fall behind while they are cut off is untouched.

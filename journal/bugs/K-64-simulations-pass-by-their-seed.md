@@ -1,6 +1,6 @@
 # K-64. Simulations pass by their seed
 
-**Open.** If the leader freezes while all coordinators stand still half of the time, an answer can be late: 2 of 30 real failovers took 2.6 and 2.9 s, and one simulated run in a hundred is up to 0.3 s late.
+**Fixed in the simulation; real logs were not tried again.** If the leader froze while all coordinators stood still half of the time, an answer could be late: 2 of 30 real failovers took 2.6 and 2.9 s, and one simulated run in a hundred was up to 0.3 s late.
 
 ## How it showed
 
@@ -41,7 +41,7 @@ Four of seeds 101 to 400 are still late, by 5 to 225 ms. A frozen coordinator ke
 ## Test
 
 `ShortOfProcessorsTest.aLeaderThatIsKilledAmidStallsCostsNoDeadline` has 40 seeds, and was part of a marked test. `aLeaderThatIsLostAmidStallsIsReplaced` no longer excuses a killed leader's epoch. `PutBackPeerTest.aFrozenOneIsNoticedThoughItsPeersKeepStalling` has the silence.
-`aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed` is marked as expected to fail.
+`aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed` has 1,000 seeds.
 
 ## Cost
 
@@ -51,3 +51,8 @@ None.
 
 At `fa4f70af`, none of seeds 1 to 100 is late after a frozen leader, and neither are the four that were: 135, 143, 222 and 237. The shorter merge and [the view's changes](../one-change-for-a-pause.md) were not measured apart.
 A little earlier, on top of `469d242f`, the marked test still found a late seed among its thousand. So it stays open. Real logs were not tried again.
+
+## With one schedule, and dismissal
+
+At `b4a5a87b` none of the 1,000 seeds is late, so the test is no longer marked. A frozen coordinator is now [dismissed](../suspicion.md) after about 1.2 s of an overload, where it kept its switches for 2.25 s after leaving the view.
+That and [the one schedule](../one-schedule.md) were not measured apart. The test took 12 minutes on one busy core, so its seeds now run side by side.

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Coordinators that all lack processors. Seed 4 has three of them, and seed 7 has five. */
 @Tag("slow")
@@ -324,15 +323,15 @@ class ShortOfProcessorsTest {
     assertThatLosingTheLeaderCostsNoDeadline(LongStream.rangeClosed(1, 40), true);
   }
 
-  /** About one seed in a hundred fails, so those that have are tried first. */
   @Test
-  @ExpectedToFail(
-      value = "K-64: a leader that freezes amid stalls can cost its epoch the deadline",
-      withExceptions = AssertionError.class)
+  @Tag("sweep")
   void aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed() {
-    assertThatLosingTheLeaderCostsNoDeadline(
-        LongStream.concat(LongStream.of(135, 143, 222, 237), LongStream.rangeClosed(1, 1_000)),
-        false);
+    LongStream.rangeClosed(1, 1_000)
+        .parallel()
+        .forEach(
+            seed ->
+                new ShortOfProcessorsTest()
+                    .assertThatLosingTheLeaderCostsNoDeadline(LongStream.of(seed), false));
   }
 
   private void assertThatLosingTheLeaderCostsNoDeadline(LongStream seeds, boolean killed) {
