@@ -49,6 +49,11 @@ public final class MergeDispatcher {
    */
   public static final int GROUPS = 12;
 
+  /**
+   * Fewer switches than one in so many are not worth the risk of a later proposal. By judgement.
+   */
+  private static final int MANY_ONE_IN = 20;
+
   /** Delivers messages in order, to this coordinator too, and never within the call. */
   public interface Transport {
     /** Returns false if there is no connection. */
@@ -129,6 +134,9 @@ public final class MergeDispatcher {
 
     /** Whether other participants may be waiting for their switches. */
     boolean isStanding;
+
+    /** Whether the initiator has released it. */
+    boolean isToPropose;
 
     Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
@@ -218,7 +226,8 @@ public final class MergeDispatcher {
       case TOTALS -> roles.assembler(group).onTotals(message.getTotals());
       case RELEASE -> {
         roles.isStanding = false;
-        roles.merge.released.complete(null);
+        roles.isToPropose = true;
+        proposeIfDue(roles);
         roles.scanner.decodeWithin(message.getRelease().getWithinMs());
       }
       case END -> roles.merge.stop();
@@ -300,6 +309,7 @@ public final class MergeDispatcher {
           }
         });
     running.values().removeIf(roles -> roles.merge.isStopped());
+    running.values().forEach(this::proposeIfDue);
     startedMs.values().removeIf(sinceMs -> now - sinceMs > TIMEOUT_MS);
     pending.keySet().retainAll(startedMs.keySet());
     new LinkedHashMap<>(pending).forEach(this::joinIfReady);
@@ -372,15 +382,39 @@ public final class MergeDispatcher {
   /**
    * Proposes the answers that the epoch's provisional merges have made here, and will make.
    *
-   * @param most how many of the merges, from that with the most switches
+   * @param isLastTurn until then, only the one with the most switches, and only if no fuller merge
+   *     is nearly done
    * @return whether there is such a merge
    */
-  public boolean releaseProvisional(long epoch, int most) {
+  public boolean releaseProvisional(long epoch, boolean isLastTurn) {
     provisional(epoch)
         .sorted(Comparator.comparingInt(Merge::switches).reversed())
-        .limit(most)
+        .limit(isLastTurn ? Long.MAX_VALUE : 1)
+        .filter(merge -> isLastTurn || !yieldsToAFullerMerge(merge))
         .forEach(merge -> merge.released.complete(null));
     return provisional(epoch).findAny().isPresent();
+  }
+
+  private void proposeIfDue(Roles roles) {
+    if (roles.isToPropose && !roles.merge.released.isDone() && !yieldsToAFullerMerge(roles.merge)) {
+      roles.merge.released.complete(null);
+    }
+  }
+
+  /** That may be another initiator's, of which the provisional one's knows nothing. */
+  private boolean yieldsToAFullerMerge(Merge held) {
+    return held.request.getProvisional()
+        && held.sinceCloseMs() < Epochs.DEADLINE_MS
+        && running.values().stream()
+            .map(roles -> roles.merge)
+            .filter(
+                other -> other.request.getEpoch() == held.request.getEpoch() && !other.isStopped())
+            .anyMatch(
+                other -> other.released.isDone() && other.isNearlyDone && lacksMany(held, other));
+  }
+
+  private static boolean lacksMany(Merge held, Merge other) {
+    return other.switches() - held.switches() > other.switches() / MANY_ONE_IN;
   }
 
   private Stream<Merge> provisional(long epoch) {

@@ -144,7 +144,7 @@ public final class LastResort {
       if (sinceCloseMs >= momentMs) {
         boolean isLastTurn =
             sinceCloseMs - momentMs >= schedule.lastProposalMs() - schedule.lastResortMs();
-        merges.releaseProvisional(epoch, isLastTurn ? Integer.MAX_VALUE : 1);
+        merges.releaseProvisional(epoch, isLastTurn);
       }
       return;
     }
@@ -199,9 +199,9 @@ public final class LastResort {
     if (overdueMs < 0) {
       return;
     }
-    int most = overdueMs < TimeBudget.LAST_RESORT_TURN_MS ? 1 : Integer.MAX_VALUE;
+    boolean isLastTurn = overdueMs >= TimeBudget.LAST_RESORT_TURN_MS;
     int turnsOfProvisional =
-        !merges.releaseProvisional(epoch, most) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
+        !merges.releaseProvisional(epoch, isLastTurn) ? 0 : preparing.provisionalWasReady() ? 2 : 1;
     int waitMs =
         Math.max(turn(from.catalog()), turnsOfProvisional) * TimeBudget.LAST_RESORT_TURN_MS;
     // The leader's proposal needs no trip to the leader, so a merge's last steps can have that

@@ -578,8 +578,12 @@ public final class MergeScheduler {
                     && each.hasAll(attempt.reports.switches()))) {
       end(state, attempt);
     } else if (epoch == lastLargeEpoch && !attempt.isPrepared()) {
-      if (!isInView(attempt)
-          || (trigger == Trigger.COMPLETE && sinceCloseMs(epoch) < schedule.cutoffMs())) {
+      // An aggregator that has woken has many more switches, and their merge needs the processors.
+      boolean isOvertaken =
+          includes(available(epoch, attempt.shares.participants(), catalog), available)
+              ? trigger == Trigger.COMPLETE && sinceCloseMs(epoch) < schedule.cutoffMs()
+              : sinceCloseMs(epoch) + schedule.mergeMs() < schedule.lastMergeMs();
+      if (!isInView(attempt) || isOvertaken) {
         end(state, attempt);
       } else if (sinceCloseMs(epoch) >= schedule.lastMergeMs()) {
         release(epoch, attempt, Trigger.CUTOFF, now);
