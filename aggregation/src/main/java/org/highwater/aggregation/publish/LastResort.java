@@ -214,7 +214,12 @@ public final class LastResort {
     }
     // Amid stalls the others' turns take longer, and no_data must not overtake their answers.
     int stallMs = Math.max(0, mesh.commitAllowanceMs() - TimeBudget.PAUSE_TOLERANCE_MS);
-    long emptyAfterMs = 2L * TimeBudget.LAST_RESORT_TURN_MS + stallMs / 2;
+    // If a provisional merge has had both turns, the others' answers leave only now.
+    int lastTurnMs =
+        turnsOfProvisional == 2
+            ? waitMs + TimeBudget.HEARTBEAT_MS
+            : 2 * TimeBudget.LAST_RESORT_TURN_MS;
+    long emptyAfterMs = lastTurnMs + stallMs / 2;
     List<Answer> answers = new ArrayList<>();
     for (PlannedQuery query : lacking) {
       Answer answer = from.answerTo(query);
