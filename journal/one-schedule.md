@@ -17,7 +17,9 @@ We took the wait for a matter of the cutoff. [A traced run](runs/real-fleet-trac
 
 **One formula.** Three of the five turned out to be one: the latest moment that leaves time for a failure, less an allowance for lost packets, but no sooner than the switches that can be in the answer need. It gives exactly the old usual, paced and overfull cutoffs at every round trip from 40 ms on.
 `TimeBudget.schedule` computes an `EpochSchedule`, whose constructor refuses moments that are out of order or that pass the deadline. `FirstMergeTiming` fixes it from the close to the deadline.
-The merge, the last resort, credit and the judgement of lagging switches read that object. A switch computes the same from the round trip that it is told, and admission from the measured one.
+The merge, the last resort, credit and the judgement of lagging switches read that object. A switch computes the same from the round trip that it is told.
+
+Admission computes it from the *stated* round trip. We had it follow the measured one, and took that back: its capacity is also where the tuner sheds load, and falls to a sixth at 200 ms. So a reroute would have degraded admitted queries inside their envelopes. That is reasoned.
 
 The schedule is not sent. Its two inputs are in the heartbeats already, and coordinators that do not hear each other are in no merge together. A switch is not told that links are paced, since credit then decides what it sends.
 
@@ -26,8 +28,9 @@ Both guess how long a merge will take. A provisional merge needs no guess: it st
 Large epochs had none, because two such merges starve each other. So a large epoch's next merge waits until the provisional one says that it is prepared, unless the last awaited switch comes before the cutoff, which ends it.
 
 **A stalled aggregator is waited for.** The fifth formula extended the cutoff after a loss, but only in small epochs, and with five coordinators at 90 ms by nothing. So a stall of a second cost a third of the switches.
-Now any epoch waits until the last merge for switches that have lost their home, and holds its answers until the last resort while an absent aggregator has a report that they lack. A merge whose participant wakes is released though that one is out of the view.
-This spends the time that was kept for a *second* failure in the same epoch. One stall is far more common.
+Now any epoch waits until the last merge for switches that have lost their home, or whose reports lie at an absent aggregator. A merge whose participant wakes is released though that one is out of the view.
+At each assembler, held answers give way until the last turn to a merge that is nearly done and has over a twentieth more switches, since the two may have different initiators.
+This spends the time that was kept for a *second* failure: a leader that is lost during such a wait makes the epoch late. One stall is far more common. The longer wait holds while an aggregator with awaited switches is out of the view, and for switches that are still sending in the epoch of a dismissal and the next.
 
 **Behind at the close.** A home names the switches that two statuses in a row have shown to be further behind than the cutoff. That overrides the 1.5 s for which the others remember a switch as keeping up, and it holds until the epoch's deadline.
 One status would drop a switch that was only paused. If over a tenth of the fleet is named, nobody is dropped so, since they will catch up together. This replaces a limit of 2 s and a patience of 15 s.
@@ -46,6 +49,8 @@ One status would drop a switch that was only paused. If over a tenth of the flee
 - That a switch which has delivered stays awaited. It has no more to say, so it expired from the awaited set while its report lay at the stalled aggregator, and the others' answers went out at once.
 - That an epoch is large by its view. With the one large aggregator stalled, the others fell to the last resort, and published one switch.
 - That it is enough to release every provisional merge at the last resort. The poorer one won the race. The fullest now goes first.
+- That held answers should wait for an absent aggregator until the last resort. With real switches the commit after a loss took 300 to 530 ms, where 250 are allowed, so three epochs whose answers were ready by 2,250 ms were read at 2,994 to 3,089. They now leave at the last merge.
+- That a provisional merge may keep the processors until it is prepared. One that was begun during a stall, without a third of the switches, then held up the whole merge when the aggregator woke, and won. That cost two of 16 recorded stalls and one of nine real ones their switches. It is now ended.
 
 ## What does not add up
 
@@ -57,3 +62,6 @@ Even at 90 ms, a leader that stalls while it commits at the cutoff is late if th
 Three tests forced the cutoff with a clock that was 1.9 s slow. Such a switch is now not awaited at all, so they use one that stands still for 1.95 s at each close, which forces every epoch's cutoff where the clock forced three.
 `LargeEpochTest.afterASlowMergeTheNextCutoffKeepsTheDeadline` asserted that the first slow epoch was late and the second not. `LargeEpochsTest.slowMergesKeepTheDeadlineFromTheFirstOn` replaces it.
 `TimeBudgetTest` no longer asserts that a second merge fits after an extended wait, for the reason above.
+
+A model that had not written the change read these. It found the three that force the cutoff as strict, and **two weaker**: that property of `TimeBudgetTest` has no successor, and the slow merge's replacement slows its tasks, where the old test held its commit for 1.5 s. A commit that slow after the cutoff is now late in every epoch, where the learned cutoff saved all but the first. Both are counted under K-16.
+It also counted 8,238 answers and revisions exactly through aimed faults on real processes, and found none wrong, but could not confirm that its starved runs had large epochs. Two of its leads are not followed up: a switch whose seal lies unread at a stalled home can expire from the awaited set (4 of 25 such epochs), and `WindowQueue` proposes a provisional merge's window at once if that follows an unanswered epoch.

@@ -1,7 +1,6 @@
 package org.highwater.admission;
 
 import java.util.List;
-import java.util.function.IntSupplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.DiskBudget;
 import org.highwater.core.catalog.Member;
@@ -52,18 +51,6 @@ public record AdmissionSettings(
         timeBudget,
         mergeThreads,
         DiskBudget.UNLIMITED);
-  }
-
-  /** Plans by the schedule that the merge follows, which is that of the measured round trip. */
-  public AdmissionSettings following(IntSupplier longestRoundTripMs) {
-    return new AdmissionSettings(
-        headroom,
-        expectedLoad,
-        mergeReportsPerSecond,
-        trustedSwitches,
-        timeBudget.following(longestRoundTripMs),
-        mergeThreads,
-        disk);
   }
 
   public AdmissionSettings withDisk(DiskBudget room) {

@@ -176,11 +176,7 @@ public final class Admission implements AutoCloseable {
       int demandMs) {
     Admission admission =
         new Admission(
-            new AdmissionPolicy(settings.following(fleet::longestRoundTripMs)),
-            settings.trustedSwitches(),
-            fleet,
-            catalog,
-            publishing);
+            new AdmissionPolicy(settings), settings.trustedSwitches(), fleet, catalog, publishing);
     admission.demandMs = demandMs;
     PeriodicTask.start(admission.threads, POLL_MS, admission::poll);
     PeriodicTask.start(admission.threads, POLL_MS, admission::readRates);

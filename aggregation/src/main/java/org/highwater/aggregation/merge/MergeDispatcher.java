@@ -409,12 +409,12 @@ public final class MergeDispatcher {
             .map(roles -> roles.merge)
             .filter(
                 other -> other.request.getEpoch() == held.request.getEpoch() && !other.isStopped())
-            .anyMatch(
-                other -> other.released.isDone() && other.isNearlyDone && lacksMany(held, other));
+            .anyMatch(other -> other.isNearlyDone && isFarFewer(held.switches(), other.switches()));
   }
 
-  private static boolean lacksMany(Merge held, Merge other) {
-    return other.switches() - held.switches() > other.switches() / MANY_ONE_IN;
+  /** Whether answers over so many switches should give way to ones over those, at some risk. */
+  public static boolean isFarFewer(int switches, int than) {
+    return than - switches > than / MANY_ONE_IN;
   }
 
   private Stream<Merge> provisional(long epoch) {

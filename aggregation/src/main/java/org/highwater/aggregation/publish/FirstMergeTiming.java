@@ -34,9 +34,9 @@ public final class FirstMergeTiming {
   private final Function<String, BitSet> homes;
   private EpochSchedule schedule;
 
-  private List<String> lastView = List.of();
+  private List<String> lastHomes = List.of();
 
-  /** The last in which the view lost an aggregator. */
+  /** The last in which an aggregator lost its switches. A suspicion alone moves none. */
   private long epochOfLoss;
 
   /** How many switches of the last closed epoch the view has whole. */
@@ -77,8 +77,9 @@ public final class FirstMergeTiming {
     if (sinceCloseMs(open - 1) >= Epochs.DEADLINE_MS) {
       schedule = budget.schedule(linksAfter(open - 1, catalog));
     }
-    epochOfLoss = mesh.view().members().containsAll(lastView) ? epochOfLoss : open;
-    lastView = mesh.view().members();
+    List<String> now = mesh.homes();
+    epochOfLoss = now.containsAll(lastHomes) ? epochOfLoss : open;
+    lastHomes = now;
   }
 
   private Links linksAfter(long epoch, Catalog catalog) {
@@ -113,19 +114,10 @@ public final class FirstMergeTiming {
     }
     // A switch that has lost its home has the next epoch's uplink to make up too.
     boolean hasLoss =
-        epochOfLoss >= epoch - 1
-            && (expected.isAnySending(awaited) || isAnyOutside(among, awaited, epoch, catalog));
+        (epochOfLoss >= epoch - 1 && expected.isAnySending(awaited))
+            || isAnyOutside(among, awaited, epoch, catalog);
     int waitMs = hasLoss ? schedule.lastMergeMs() : schedule.cutoffMs();
     return Math.min(steadyMs, sinceCloseMs(epoch)) >= waitMs ? Trigger.CUTOFF : null;
-  }
-
-  /**
-   * Whether an aggregator that may only have stalled can still bring switches that these lack.
-   * Answers that are at hand are then held back until the last resort.
-   */
-  boolean awaitsAnother(long epoch, Catalog catalog, BitSet available, List<String> among) {
-    return sinceCloseMs(epoch) < Epochs.DEADLINE_MS
-        && isAnyOutside(among, expected.awaited(epoch, catalog, available), epoch, catalog);
   }
 
   /** Whether another aggregator is the home of one of the switches, or has its report. */

@@ -564,7 +564,7 @@ public final class MergeScheduler {
     Trigger trigger = timing.trigger(epoch, catalog, available, among);
     EpochSchedule schedule = timing.schedule();
     if (attempt.hasAll(available)) {
-      if (trigger != null && !timing.awaitsAnother(epoch, catalog, available, among)) {
+      if (trigger != null) {
         viable(state)
             .filter(each -> each.stage == Stage.STANDING && isInView(attempt))
             .ifPresent(each -> end(state, each));
@@ -577,16 +577,21 @@ public final class MergeScheduler {
                     && !attempt.hasAll(each.reports.switches())
                     && each.hasAll(attempt.reports.switches()))) {
       end(state, attempt);
+    } else if (epoch == lastLargeEpoch
+        && isInView(attempt)
+        && sinceCloseMs(epoch) >= schedule.lastMergeMs()) {
+      // A commit takes up to twice its time after a loss, so these wait for no last resort.
+      release(epoch, attempt, Trigger.CUTOFF, now);
     } else if (epoch == lastLargeEpoch && !attempt.isPrepared()) {
-      // An aggregator that has woken has many more switches, and their merge needs the processors.
-      boolean isOvertaken =
-          includes(available(epoch, attempt.shares.participants(), catalog), available)
-              ? trigger == Trigger.COMPLETE && sinceCloseMs(epoch) < schedule.cutoffMs()
-              : sinceCloseMs(epoch) + schedule.mergeMs() < schedule.lastMergeMs();
-      if (!isInView(attempt) || isOvertaken) {
+      int atParticipants = available(epoch, attempt.shares.participants(), catalog).cardinality();
+      boolean hasAnotherWoken =
+          MergeDispatcher.isFarFewer(atParticipants, available.cardinality())
+              && sinceCloseMs(epoch) + schedule.mergeMs() < schedule.lastMergeMs();
+      // A fuller merge then needs the processors.
+      if (!isInView(attempt)
+          || hasAnotherWoken
+          || (trigger == Trigger.COMPLETE && sinceCloseMs(epoch) < schedule.cutoffMs())) {
         end(state, attempt);
-      } else if (sinceCloseMs(epoch) >= schedule.lastMergeMs()) {
-        release(epoch, attempt, Trigger.CUTOFF, now);
       }
     }
   }

@@ -352,11 +352,6 @@ final class FleetRegistry implements Fleet {
     return mesh.roundTrips().between(from, to);
   }
 
-  @Override
-  public int longestRoundTripMs() {
-    return mesh.roundTrips().longestMs();
-  }
-
   private static Optional<NodeVersion> versionOf(Software software) {
     return NodeVersion.told(software.getVersion(), software.getWireVersion());
   }

@@ -127,11 +127,6 @@ public interface Fleet {
     return OptionalInt.empty();
   }
 
-  /** The longest of those, in milliseconds; 0 if none is known. */
-  default int longestRoundTripMs() {
-    return 0;
-  }
-
   /** What the coordinator ran when it last connected. */
   default Optional<NodeVersion> versionOfCoordinator(String name) {
     return Optional.empty();
