@@ -54,6 +54,12 @@ highwater lab bench --profile kestrel --switches 300 --seed 25406 --recorded --s
 | evictions and unreadable frames, at the one coordinator that was read, 150 s after its restart | 0 |
 | first answers that lacked healthy switches | 20 of 42, most of them after the restart ([V-3004](bugs/V-3004-slow-return-after-a-power-cut.md)) |
 
+The testers' cases of F-3502, F-3503, F-3504 and R-3104 then ran once each, without their controls. Three passed. **F-3504 failed** while its two cores were shared with the simulation's tests: at 100% load, 35 epochs were still open and none was lost. It passed on four cores of its own. Whether the old code would have finished on those starved cores is not known.
+
+## In the simulation
+
+Seeds 1 to 6 of `UNHEALTHY_FLEET` with ample disks evicted nothing, lost no report and degraded no revision by an extension. Three had answers that a missed hash secret degraded (PF-18). Seed 1 failed the check that memory stays flat: memory and disk together were 46.7 MB in its last 30 s, after 42.5. That is not traced. `lab sim` still gives that scenario small disks, so that it covers the switches' resending.
+
 ## What it costs
 
 - The store is seldom crowded now, so beside a lagging switch every epoch is copied and written, where many were neither. What that costs first answers at full size was not measured.

@@ -15,3 +15,5 @@ The last two or three epochs before a stop are only in the coordinators' memory,
 **Cost.** One empty file and its syncs, at a disk's first start in a cluster.
 
 **Runs.** The tester's script failed before the fix and passed after it. Its control was not run again. The machine was shared, with load averages over 100.
+
+With the switch's part, the script passed once more while it also demanded an epoch that no coordinator had saved.
