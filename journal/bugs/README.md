@@ -825,3 +825,5 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-4404](R-4404-an-old-leader-finishes-owed-epochs.md). In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home
 - [K-3031](K-3031-a-slow-merge-moves-the-cutoff.md). After a slow large merge, the cutoff came early for a minute
 - [V-3006](V-3006-one-slow-machine-delays-every-answer.md). One slow machine added about 700 ms to every wait
+- [S-4901](S-4901-a-slow-participant-holds-up-the-merge.md). A participant with slow workers cost a first answer most of its switches
+- [S-4902](S-4902-a-return-restarts-a-resend.md). A switch that moved back to its home sent a late epoch again from its start

@@ -147,6 +147,13 @@ final class Sender {
     return buffer.unsentBytes(Long.MIN_VALUE, firstTimely - 1, firstTimely);
   }
 
+  /** Whether it has yet to send a late epoch whose revision can still be in time. */
+  boolean owesARecentEpoch() {
+    long firstTimely = firstTimelyEpoch();
+    long firstRecent = Epochs.at(clock.unixMs() - Epochs.LATE_REPORT_MS - Epochs.REVISION_MS) - 1;
+    return buffer.unsentBytes(firstRecent, firstTimely - 1, firstTimely) > 0;
+  }
+
   /** Tells what it still owes, and what it needs credit for. */
   SwitchStatus.Builder describeBacklog(SwitchStatus.Builder status) {
     buffer.describeDebts(firstTimelyEpoch(), status);

@@ -502,7 +502,10 @@ public final class Uplink implements Connection.Listener {
       moveTo(route, downstream, false, now);
     } else if (sender.bytesSavedBy(downstream) > Budgets.UNACKNOWLEDGED_BYTES) {
       moveTo(route, downstream, false, now);
-    } else if (isPreferred(route, now) && isCheapToReturn(downstream)) {
+    } else if (isPreferred(route, now)
+        && isCheapToReturn(downstream)
+        && !sender.owesARecentEpoch()) {
+      // Late frames have no spare copies, so a move would have them sent again.
       moveTo(route, downstream, true, now);
     }
   }

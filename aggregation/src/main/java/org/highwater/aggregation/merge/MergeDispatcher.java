@@ -30,6 +30,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Scans;
@@ -137,6 +138,8 @@ public final class MergeDispatcher {
 
     /** Whether the initiator has released it. */
     boolean isToPropose;
+
+    boolean hasAdmittedSlowness;
 
     Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
@@ -310,6 +313,9 @@ public final class MergeDispatcher {
         });
     running.values().removeIf(roles -> roles.merge.isStopped());
     running.values().forEach(this::proposeIfDue);
+    if (host.workers().urgentForMs(now) >= TimeBudget.SILENCE_MS) {
+      running.values().forEach(this::admitSlowness);
+    }
     startedMs.values().removeIf(sinceMs -> now - sinceMs > TIMEOUT_MS);
     pending.keySet().retainAll(startedMs.keySet());
     new LinkedHashMap<>(pending).forEach(this::joinIfReady);
@@ -393,6 +399,14 @@ public final class MergeDispatcher {
         .filter(merge -> isLastTurn || !yieldsToAFullerMerge(merge))
         .forEach(merge -> merge.released.complete(null));
     return provisional(epoch).findAny().isPresent();
+  }
+
+  private void admitSlowness(Roles roles) {
+    Merge merge = roles.merge;
+    if (!roles.hasAdmittedSlowness && !merge.request.getRevision()) {
+      roles.hasAdmittedSlowness = true;
+      merge.send(merge.request.getInitiator(), merge.message(0, 0).setSlow(host.name()));
+    }
   }
 
   private void proposeIfDue(Roles roles) {

@@ -162,6 +162,13 @@ public final class MergeScheduler {
     /** The view in which a standing merge was last requested. */
     List<String> stoodIn = List.of();
 
+    /**
+     * The participants that have said that they are slow, and whether their work is being repeated.
+     */
+    final Set<String> slow = new HashSet<>();
+
+    boolean isRepeated;
+
     /** The last one for its first answers. */
     MergeRequest firstRequest = MergeRequest.getDefaultInstance();
 
@@ -280,6 +287,7 @@ public final class MergeScheduler {
     }
     consider(lastClosed, catalog, now);
     considerProvisional(lastClosed, catalog, now);
+    repeatWithoutTheSlow(lastClosed, catalog, now);
     if (sinceCloseMs(lastClosed + 1) >= -STAND_AHEAD_MS) {
       considerOpenEpoch(lastClosed + 1, catalog, now);
     }
@@ -596,6 +604,39 @@ public final class MergeScheduler {
     }
   }
 
+  /**
+   * A slow participant stays in the view. So from the cutoff, the others repeat a small epoch's
+   * merge from their spare copies, if they are most of the view and have every switch.
+   */
+  private void repeatWithoutTheSlow(long epoch, Catalog catalog, long now) {
+    EpochState state = epochs.get(epoch);
+    List<String> view = mesh.view().members();
+    if (state == null
+        || state.isRepeated
+        || state.slow.isEmpty()
+        || 2 * state.slow.size() >= view.size()
+        || epoch == lastLargeEpoch
+        || sinceCloseMs(epoch) < timing.schedule().cutoffMs()
+        || sinceCloseMs(epoch) > timing.schedule().lastMergeMs()
+        || viable(state).filter(each -> each.stage == Stage.RUNNING).isEmpty()) {
+      return;
+    }
+    List<String> quick = view.stream().filter(each -> !state.slow.contains(each)).toList();
+    BitSet available = available(epoch, quick, catalog);
+    if (includes(available, available(epoch, view, catalog)) && lacksAnswers(epoch, catalog)) {
+      state.isRepeated = true;
+      start(
+          epoch,
+          state,
+          Trigger.CUTOFF,
+          unanswered(epoch, catalog),
+          new Reports(available),
+          quick,
+          epoch - 1,
+          now);
+    }
+  }
+
   private void considerOpenEpoch(long epoch, Catalog catalog, long now) {
     EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
     // The last room on a disk goes to older epochs, and the last closed one may yet need it.
@@ -785,8 +826,19 @@ public final class MergeScheduler {
       Reports reports,
       long earlier,
       long now) {
+    start(epoch, state, trigger, queries, reports, mesh.view().members(), earlier, now);
+  }
+
+  private void start(
+      long epoch,
+      EpochState state,
+      Trigger trigger,
+      List<PlannedQuery> queries,
+      Reports reports,
+      List<String> view,
+      long earlier,
+      long now) {
     boolean isExtension = trigger == Trigger.EXTENSION || trigger == Trigger.MISSED_EDIT;
-    List<String> view = mesh.view().members();
     Shares shares =
         new Shares(
             locations, epoch, view, reports.switches(), _ -> new BitSet(), timing.isLarge(epoch));
@@ -882,7 +934,8 @@ public final class MergeScheduler {
   }
 
   /**
-   * Takes a participant's word that it has prepared or proposed a group's answers, or has failed.
+   * Takes a participant's word that it is slow, has prepared or proposed a group's answers, or has
+   * failed.
    */
   public void onOutcome(MergeMessage message) {
     if (message.hasFailed()) {
@@ -893,6 +946,10 @@ public final class MergeScheduler {
         (epoch, state) -> {
           for (Attempt attempt : List.copyOf(state.attempts)) {
             if (attempt.id != message.getMerge()) {
+              continue;
+            }
+            if (message.hasSlow()) {
+              state.slow.add(message.getSlow());
               continue;
             }
             attempt.preparedGroups.set(message.getGroup());

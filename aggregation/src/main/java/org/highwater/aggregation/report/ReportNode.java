@@ -653,7 +653,10 @@ public final class ReportNode {
   }
 
   private void deliver(MergeMessage message) {
-    if (message.hasProposed() || message.hasPrepared() || message.hasFailed()) {
+    if (message.hasProposed()
+        || message.hasPrepared()
+        || message.hasSlow()
+        || message.hasFailed()) {
       scheduler.onOutcome(message);
     } else if (!message.hasPadding()) {
       merges.onMessage(message);

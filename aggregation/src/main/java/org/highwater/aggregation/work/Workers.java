@@ -53,6 +53,11 @@ public final class Workers {
   private final AtomicInteger running = new AtomicInteger();
   private int olderInPool;
   private int olderLimit = Integer.MAX_VALUE;
+
+  /** The last closed epoch's tasks whose results have not been handed back. */
+  private int urgentTasks;
+
+  private long urgentSinceMs = Long.MAX_VALUE;
   private long submitted;
   private long ended;
   private long endedAtLastCheck;
@@ -76,6 +81,12 @@ public final class Workers {
   /** Whether every task has ended, and its result has been handed back. */
   public boolean isIdle() {
     return submitted == ended;
+  }
+
+  /** For how long the last closed epoch has had a task here at each call. Call it at every tick. */
+  public long urgentForMs(long nowMs) {
+    urgentSinceMs = urgentTasks == 0 ? Long.MAX_VALUE : Math.min(urgentSinceMs, nowMs);
+    return Math.max(0, nowMs - Math.min(urgentSinceMs, nowMs));
   }
 
   /** How many threads such tasks may use now. */
@@ -125,11 +136,13 @@ public final class Workers {
           owner.execute(
               () -> {
                 ended++;
+                urgentTasks -= priority == Priority.LAST_CLOSED_EPOCH ? 1 : 0;
                 olderInPool -= priority == Priority.OLDER_EPOCHS ? 1 : 0;
                 releaseOlder();
                 onDone.accept(result);
               });
         };
+    urgentTasks += priority == Priority.LAST_CLOSED_EPOCH ? 1 : 0;
     Task next = new Task(priority, weight, submitted++, work);
     if (priority == Priority.OLDER_EPOCHS) {
       heldBack.add(next);
