@@ -26,6 +26,6 @@ The pause has no timer. One that lapsed would end in the very mixture that it is
 
 ## What is left
 
-A replaced query now stays until the end of the run, unless its room is needed ([Y-5](bugs/Y-5-a-refused-apply-changed-the-rest.md)).
+A refusal that comes after a query's replacement does not take that back ([Y-5](bugs/Y-5-a-refused-apply-changed-the-rest.md)). Keeping every old query to the end would need room for all of them at once.
 
 Two more gaps were only read. A pause stops new keys, but a prefix that already fires and awaits approval could be proved from a mixed epoch. And a pruned rule whose successor has another destination is removed without waiting for a router's late revisions.

@@ -23,14 +23,17 @@ This fix refused a change that fits only after another in the same files, which 
 
 `RefusedChangesTest` has a refusal in the rehearsal, one in the batch of new queries, and one of a rule. Two tests of `CommandLineIT` asserted that the rest was changed, and now assert that it is not.
 
-## Replacements
+## Tried and undone: commit last
 
-A replaced query or destination stayed replaced after a later refusal, since each change was finished before the next began. Now whatever cannot be taken back waits for `Report.commit`, after all else has been saved: cancelling a replaced query, overwriting a destination, and removing a rule. A refusal before that cancels the successors.
+`f7bb8fb61` kept whatever cannot be taken back until all else was saved: cancelling a replaced query, overwriting a destination, and removing a rule. If a refusal named a quota, or a shortfall that the old queries might cover, it committed early and asked again. Its unit tests passed.
 
-Keeping every old query to the end would refuse files that fit, as in Y-9. So the run commits early, and asks again, if a refusal names a quota, or a shortfall no larger than what the old queries cost in that budget.
+A tester broke it twice on real processes:
 
-`RefusedChangesTest.aRefusalAfterAReplacementLeavesTheOldQueryStanding`, `aDestinationIsOverwrittenOnlyIfNothingWasRefused` and `aReplacedQueryGoesEarlyOnlyIfItMayHoldWhatAnAdditionLacks` show it. One test asserted that the replacement stays, and now asserts that it is taken back. That of Y-9's quota now has its coordinator refuse the addition while the old query stands. It costs one refused request where the room is needed, and old rules alert beside their successors for longer.
+- A replaced query's successor got a live rule while the destination still had its old URL, so the old `mitigate` announced a route that neither set of files asked for ([C-5002](C-5002-apply-announced-a-route-of-neither-file.md)).
+- Old rules stayed beside their successors, and they count towards the quota for an epoch or two after a cancel. So the early commit freed nothing in time, and files that fit were refused halfway ([C-5001](C-5001-apply-ran-out-of-rules.md)).
+
+Both are worse than this bug, so the commit was reverted. The wrong guess was that putting a step off only makes it safer. By reasoning, another attempt must pause the successors' rules too, hold back a webhook's, and wait for old rules to end before it asks again.
 
 ## Still open
 
-A refusal still leaves replacements in force if the run had to cancel the old queries for their room, or changed a destination's kind. An edit or a list that is taken back was in force for an epoch. `RefusedChangesTest.aRefusalAfterRoomWasMadeLeavesTheOldQueryStanding` is marked as expected to fail.
+A changed rule is now taken back too, and a rule for routes is [paused](../changing-rules.md) through a mixture of changes. A replaced query or destination still stays replaced after a later refusal, and an edit that is taken back was in force for an epoch. `RefusedChangesTest.aRefusalAfterAReplacementLeavesTheOldQueryStanding` is marked as expected to fail.

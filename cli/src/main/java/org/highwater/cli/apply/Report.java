@@ -5,9 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
@@ -16,9 +14,8 @@ import org.highwater.client.ProblemException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one run does, or would do, to each thing. What cannot be taken back waits for {@link
- * #commit}, so that a refusal ends the run and takes its changes back. A refusal after that ends
- * only its own thing's change.
+ * What one run does, or would do, to each thing. A refusal ends the run and takes its changes back,
+ * unless something has been removed or overwritten for good. Then it ends only that thing's change.
  */
 public final class Report {
   private static final List<Column> COLUMNS =
@@ -34,12 +31,6 @@ public final class Report {
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
   private final ArrayNode rows = json.putArray("changes");
   private final List<Row> reversible = new ArrayList<>();
-  private final List<Runnable> deferred = new ArrayList<>();
-
-  /** By budget, the most that {@link #commit} frees. */
-  private final Map<String, Double> heldRoom = new HashMap<>();
-
-  private boolean holdsQuota;
   private boolean isIrreversible;
   private int exitCode;
 
@@ -86,37 +77,7 @@ public final class Report {
                     fields.path("kind").asText(),
                     fields.path("name").asText()));
       }
-      return finish(
-          () -> {
-            try {
-              steps.run();
-            } catch (ProblemException refusal) {
-              if (!makeRoomFor(List.of(refusal.problem()))) {
-                throw refusal;
-              }
-              steps.run();
-            }
-          });
-    }
-
-    /**
-     * Leaves steps that cannot be taken back for {@link #commit}.
-     *
-     * @param cancelled the queries that they cancel, as those are listed
-     */
-    public void defer(Runnable steps, List<JsonNode> cancelled) {
-      deferred.add(
-          () -> {
-            if (finish(steps)) {
-              isFinal();
-            }
-          });
-      for (JsonNode query : cancelled) {
-        holdsQuota = true;
-        query
-            .path("cost")
-            .forEachEntry((budget, cost) -> heldRoom.merge(budget, cost.asDouble(), Double::sum));
-      }
+      return finish(steps);
     }
 
     /** For the later steps of a change that was attempted. */
@@ -162,35 +123,6 @@ public final class Report {
         detail("nothing is pruned after a refusal");
       }
     }
-  }
-
-  /** Takes the steps that were deferred, unless the run is abandoned. */
-  public void commit() {
-    deferred.forEach(Runnable::run);
-    deferred.clear();
-    heldRoom.clear();
-    holdsQuota = false;
-  }
-
-  /**
-   * Commits early if the queries that are to go may hold what each of these refusals lacked.
-   * Returns whether asking again may now help.
-   */
-  public boolean makeRoomFor(List<JsonNode> problems) {
-    if (problems.isEmpty() || !problems.stream().allMatch(this::mayLackOnlyHeldRoom)) {
-      return false;
-    }
-    commit();
-    return !isAbandoned();
-  }
-
-  private boolean mayLackOnlyHeldRoom(JsonNode problem) {
-    if (problem.path("code").asText().equals("over_quota")) {
-      return holdsQuota;
-    }
-    double held = heldRoom.getOrDefault(problem.path("budget").asText(), 0.0);
-    return held > 0
-        && held >= problem.path("needed").asDouble() - problem.path("available").asDouble();
   }
 
   /** Whether something was refused, so that nothing is to change. */

@@ -49,9 +49,6 @@ public final class RuleChanges {
   /** By name. One that was refused is absent, and one that a dry run would add has no id. */
   private final Map<String, Optional<String>> queryIds = new HashMap<>();
 
-  /** The ids of those that stand only until the run is committed. Their rules end with them. */
-  private final Set<String> replacedQueries = new HashSet<>();
-
   private Map<String, QueryRequest> wantedQueries = Map.of();
 
   public RuleChanges(HighwaterClient client, String owner, Manifest manifest, Report report) {
@@ -100,10 +97,6 @@ public final class RuleChanges {
     queryIds.put(name, Optional.ofNullable(id));
   }
 
-  public void queriesAreReplaced(List<String> ids) {
-    replacedQueries.addAll(ids);
-  }
-
   /**
    * Adds their rows to the report, and returns the steps that save them. The coordinator says which
    * settings differ, since nobody may read a saved secret.
@@ -133,16 +126,10 @@ public final class RuleChanges {
     }
     if (!report.isDryRun() && !action.equals("keep")) {
       report.note(action + " destination " + name);
-      Runnable put = () -> client.call(Request.put(path, body));
+      client.call(Request.put(path, body));
       if (action.equals("add")) {
-        put.run();
         row.undoBy(() -> client.call(Request.delete(path)));
-      } else if (body.path("kind").asText().equals(kinds.get(name))) {
-        // Its saved secrets cannot be read, and so could not be put back.
-        row.defer(put, List.of());
       } else {
-        // The rules are checked against the new kind.
-        put.run();
         row.isFinal();
       }
     }
@@ -158,7 +145,6 @@ public final class RuleChanges {
       return;
     }
     List<JsonNode> left = new ArrayList<>(ownRules());
-    left.removeIf(rule -> replacedQueries.contains(rule.path("query").asText()));
     List<Match> matches = new ArrayList<>();
     for (Rule rule : manifest.rules) {
       String query = queryIds.getOrDefault(rule.query(), Optional.empty()).orElse(null);
@@ -184,7 +170,6 @@ public final class RuleChanges {
     boolean prunes = prune && !left.isEmpty();
     Map<Report.Row, Runnable> endings = new LinkedHashMap<>();
     matches.forEach(match -> begin(match, prunes ? left : List.of(), endings));
-    report.commit();
     endings.forEach(Report.Row::finish);
     if (prunes) {
       for (JsonNode rule : left) {
@@ -246,7 +231,8 @@ public final class RuleChanges {
     row.undoBy(() -> client.call(Request.post(RULES, replacing(saved, saved))));
     for (JsonNode other : match.stale()) {
       if (!other.equals(saved)) {
-        row.defer(() -> remove(other), List.of());
+        row.isFinal();
+        remove(other);
       }
     }
   }

@@ -177,7 +177,6 @@ final class ApplyCommand extends RemoteCommand {
       destinations.forEach(Runnable::run);
       changeAll(steps.subList(reversible.size(), steps.size()));
       rules.save(prune);
-      report.commit();
       pruned.stream().map(this::plan).forEach(step -> step.row().prune(() -> carryOut(step)));
       if (prune) {
         lists.prune(
@@ -256,16 +255,12 @@ final class ApplyCommand extends RemoteCommand {
       Change change = step.change();
       Report.Row row = step.row();
       row.detail(change.consequence(client, owner));
-      if (!report.isDryRun() && change.wanted() == null) {
-        change.cancelStale(client, owner);
-      } else if (!report.isDryRun()) {
-        String id =
-            change.carryOut(client, owner, rule -> rules.settingsFor(rule, step.name(), prune));
-        row.id(id);
-        row.undoBy(() -> change.undo(client, id));
-        if (!change.stale().isEmpty()) {
-          row.defer(() -> change.cancelStale(client, owner), change.stale());
-          rules.queriesAreReplaced(change.staleIds());
+      if (!report.isDryRun()) {
+        row.id(change.carryOut(client, owner, rule -> rules.settingsFor(rule, step.name(), prune)));
+        if (change.staysInPlace()) {
+          row.undoBy(() -> change.undoEdit(client));
+        } else {
+          row.isFinal();
         }
       } else if (!lists.rehearse(change.wanted(), () -> rehearse(step))) {
         row.detail("it can be priced only once its list is saved");
@@ -287,27 +282,12 @@ final class ApplyCommand extends RemoteCommand {
       for (int from = 0; from < steps.size() && !report.isAbandoned(); ) {
         List<Step> batch = firstBatchOf(steps.subList(from, steps.size()));
         from += batch.size();
-        add(batch);
-      }
-    }
-
-    private void add(List<Step> batch) {
-      List<BatchResult> results =
-          client.submitRequests(
-              batch.stream().map(step -> requireNonNull(step.change().wanted())).toList(), null);
-      boolean asksAgain =
-          report.makeRoomFor(
-              results.stream().filter(one -> !one.isSaved()).map(BatchResult::body).toList());
-      List<Step> again = new ArrayList<>();
-      for (int at = 0; at < batch.size(); at++) {
-        if (asksAgain && !results.get(at).isSaved()) {
-          again.add(batch.get(at));
-        } else {
+        List<BatchResult> results =
+            client.submitRequests(
+                batch.stream().map(step -> requireNonNull(step.change().wanted())).toList(), null);
+        for (int at = 0; at < batch.size(); at++) {
           noteAdded(batch.get(at), results.get(at));
         }
-      }
-      if (!again.isEmpty()) {
-        add(again);
       }
     }
 

@@ -86,17 +86,18 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
     return kept != null && !isAsWanted(kept, wanted);
   }
 
+  /** Whether the one standing query is as wanted, or only needs an edit. */
+  boolean staysInPlace() {
+    return kept != null && stale.isEmpty();
+  }
+
   boolean isAddition() {
     return kept == null && stale.isEmpty();
   }
 
-  /** Takes back {@link #carryOut}, which gave this id. */
-  void undo(HighwaterClient client, String id) {
-    if (kept == null) {
-      client.cancel(id);
-    } else if (isEdit()) {
-      client.edit(id, QueryJson.patchTo(requestOf(kept)));
-    }
+  void undoEdit(HighwaterClient client) {
+    JsonNode before = requireNonNull(kept);
+    client.edit(before.path("id").asText(), QueryJson.patchTo(requestOf(before)));
   }
 
   boolean isNeeded() {
@@ -136,15 +137,18 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
   }
 
   /**
-   * Makes the wanted query stand beside the stale ones, with their rules, and returns its id.
+   * Returns the id of the query that now stands; null if none does.
    *
    * @param owner the caller's
    * @param settingsOf gives the settings with which a rule goes on to a replacement, if it does
    * @throws CommandException if another owner has an alert rule on a query that is to be replaced
    */
-  String carryOut(
+  @Nullable String carryOut(
       HighwaterClient client, String owner, Function<JsonNode, Optional<ObjectNode>> settingsOf) {
-    requireNonNull(wanted);
+    if (wanted == null) {
+      staleIds().forEach(client::cancel);
+      return null;
+    }
     // Nothing is changed for a replacement that must be refused.
     rulesToMove(client, owner);
     JsonNode successor = kept == null ? client.submit(wanted, null).json() : kept;
@@ -164,15 +168,8 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
       }
       throw refusal;
     }
-    return id;
-  }
-
-  void cancelStale(HighwaterClient client, String owner) {
-    if (wanted != null) {
-      // The rest of the run may have taken minutes.
-      rulesToMove(client, owner);
-    }
     staleIds().forEach(client::cancel);
+    return id;
   }
 
   /** Returns once the old queries can be cancelled with no epoch unanswered or unwatched. */
@@ -252,7 +249,7 @@ record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonN
             .toList();
   }
 
-  List<String> staleIds() {
+  private List<String> staleIds() {
     return stale.stream().map(query -> query.path("id").asText()).toList();
   }
 }

@@ -74,13 +74,11 @@ class ChangeTest {
     server.start();
     URI address = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = HighwaterClient.connect(List.of(address), "t")) {
-      Change change =
-          new Change(
+      new Change(
               QueryRequest.of(WANTED),
               null,
-              List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")));
-      change.carryOut(client, "desk", rule -> Optional.empty());
-      change.cancelStale(client, "desk");
+              List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")))
+          .carryOut(client, "desk", rule -> Optional.empty());
     } finally {
       server.stop(0);
     }
