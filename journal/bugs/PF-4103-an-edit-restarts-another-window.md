@@ -20,4 +20,4 @@ Each former limit names the last query that had begun while it held, and applies
 
 ## Cost
 
-One more field in a plan's former limits. A switch of an earlier release ignores it, and counts more finely than is needed.
+One more field in a plan's former limits. A switch of an earlier release ignores it, and counts more finely than is needed. It holds only for queries from after `upgrade finalize` ([C-5005](C-5005-a-window-restarted-in-an-upgrade.md)).

@@ -15,9 +15,10 @@ export function FilterEdits({ saved, range, isForBilling }) {
   const { data, reload } = useRead(saved.version > 1 ? `/v1/queries/${saved.id}` : null);
   useEffect(() => void (saved.version > data?.version && reload()), [saved.version, data?.version]);
   const versions = data?.versions ?? [];
-  const timeOf = (version) => dateTime(version.from_epoch * EPOCH_MS);
-  const edits = versions.flatMap((version, i) => (i > 0 && version.from_epoch > range.from && differ(version.query, versions[i - 1].query, 'filter') ? [[versions[i - 1], version]] : []));
-  const afterUnlisted = isForBilling && versions.findLast(({ version, from_epoch: from }, i) => version > (versions[i - 1]?.version ?? 0) + 1 && from > range.from);
+  const startOf = (version) => version.original_from_epoch ?? version.from_epoch;
+  const timeOf = (version) => dateTime(startOf(version) * EPOCH_MS);
+  const edits = versions.flatMap((version, i) => (i > 0 && startOf(version) > range.from && differ(version.query, versions[i - 1].query, 'filter') ? [[versions[i - 1], version]] : []));
+  const afterUnlisted = isForBilling && versions.findLast((each, i) => each.version > (versions[i - 1]?.version ?? 0) + 1 && startOf(each) > range.from);
   return html`
     ${edits.length > 0 && html`
       <div class="padded"><${Notice} tone="warn" title="Its filter was edited">

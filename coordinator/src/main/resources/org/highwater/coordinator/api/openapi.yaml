@@ -1703,6 +1703,7 @@ components:
             properties:
               version: {type: integer}
               from_epoch: {type: integer}
+              original_from_epoch: {type: integer, description: "Of an edit from before a restore: the epoch from which the series counted it."}
               saved_at_ms: {type: integer}
               query: {$ref: "#/components/schemas/Query"}
               threshold: {$ref: "#/components/schemas/Threshold"}

@@ -808,6 +808,24 @@ class SeriesTest extends TwoNodes {
     }
   }
 
+  @Test
+  void anEditOfTheFilterKeepsItsTimeThroughARestore() throws IOException {
+    play(a, 40);
+    edit("{\"filter\": {\"proto\": [17]}}");
+    JsonNode edits = series(a, 60, "").json().path("filter_edits");
+    assertThat(edits).hasSize(1);
+    List<JsonNode> pages = pagesOf(a);
+    fleet.nowMs += 3 * MINUTE_MS;
+
+    try (Node fresh = restored(a.get("/v1/backup").raw().body())) {
+      load(fresh, pages);
+      assertThat(series(fresh, 60, "").json().path("filter_edits")).isEqualTo(edits);
+      JsonNode edit = fresh.get("/v1/queries/" + id).json().path("versions").get(1);
+      assertThat(Epochs.startMs(edit.path("original_from_epoch").asLong()))
+          .isEqualTo(edits.get(0).path("by_ms").asLong());
+    }
+  }
+
   private Node.Response edit(String patch) {
     Node.Response reply = a.send(Node.ADMIN, "PATCH", "/v1/queries/" + id, patch);
     assertThat(reply.status()).isEqualTo(200);

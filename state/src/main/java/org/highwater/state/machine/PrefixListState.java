@@ -169,7 +169,7 @@ public final class PrefixListState {
   /** One column may be used for sources and for destinations. */
   private static Map<Long, Long> together(Map<Long, Long> some, Map<Long, Long> others) {
     Map<Long, Long> all = new TreeMap<>(some);
-    all.putAll(others);
+    others.forEach((query, firstEpoch) -> all.merge(query, firstEpoch, Math::min));
     return all;
   }
 

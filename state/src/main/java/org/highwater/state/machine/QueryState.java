@@ -69,6 +69,9 @@ public final class QueryState {
    */
   private static final int FOLLOW_UP_EPOCHS = 720;
 
+  /** Before this wire version, a former limit holds for every window by its column. */
+  private static final int OWN_LIMITS_FROM_WIRE_VERSION = 10;
+
   private record RetryKey(String owner, String idempotencyKey) {
     static RetryKey of(Receipt receipt) {
       return new RetryKey(receipt.getOwner(), receipt.getIdempotencyKey());
@@ -109,10 +112,20 @@ public final class QueryState {
   /** Queries and edits share the ids of the plan's entries, so the last is their sum. */
   private long edits;
 
+  /**
+   * The queries up to this one share all their former limits, as an earlier release has them do.
+   * Counting one in two ways would restart its window. It is the largest long during the upgrade.
+   */
+  private long lastQueryBeforeUpgrade;
+
   @SuppressWarnings("NullAway.Init")
   private Plan plan;
 
-  QueryState(SavedQueries saved, int switches) {
+  QueryState(SavedQueries saved, int switches, int wireVersion) {
+    lastQueryBeforeUpgrade =
+        wireVersion < OWN_LIMITS_FROM_WIRE_VERSION
+            ? Long.MAX_VALUE
+            : saved.getLastQueryBeforeUpgrade();
     this.switches = switches;
     rotation = new SecretRotation(saved);
     version = saved.getVersion();
@@ -140,6 +153,7 @@ public final class QueryState {
     validFromEpoch = original.validFromEpoch;
     lastNumber = original.lastNumber;
     edits = original.edits;
+    lastQueryBeforeUpgrade = original.lastQueryBeforeUpgrade;
     plan = original.plan;
     planBytes = original.planBytes;
     original.byNumber.values().forEach(this::put);
@@ -661,6 +675,20 @@ public final class QueryState {
     }
   }
 
+  void noteWireVersion(int wireVersion, long nowMs) {
+    if (wireVersion >= OWN_LIMITS_FROM_WIRE_VERSION && isUpgrading()) {
+      lastQueryBeforeUpgrade = lastNumber;
+      if (plan.lists().stream().anyMatch(list -> !list.formerLimits().isEmpty())) {
+        raiseVersion(nowMs);
+        replan();
+      }
+    }
+  }
+
+  private boolean isUpgrading() {
+    return lastQueryBeforeUpgrade == Long.MAX_VALUE;
+  }
+
   void rotateSecret(
       RotateSecret command, long earliestEpoch, long finalizedBelowEpoch, long nowMs) {
     raiseVersion(nowMs);
@@ -805,6 +833,7 @@ public final class QueryState {
         .setValidFromEpoch(validFromEpoch)
         .setLastNumber(lastNumber)
         .setEdits(edits)
+        .setLastQueryBeforeUpgrade(isUpgrading() ? 0 : lastQueryBeforeUpgrade)
         .addAllRefused(refused.values())
         .addAllLists(lists.save())
         .addAllSupersededLists(lists.superseded().stream().map(StoredList::save).toList())
@@ -869,12 +898,13 @@ public final class QueryState {
               column ->
                   since
                       .computeIfAbsent(column, unseen -> new HashMap<>())
-                      .put(
-                          entry.number(),
+                      .merge(
+                          Math.max(entry.number(), lastQueryBeforeUpgrade),
                           requireNonNull(byNumber.get(entry.number()))
                               .first()
                               .planned()
-                              .firstEpoch()));
+                              .firstEpoch(),
+                          Math::min));
     }
     return since;
   }

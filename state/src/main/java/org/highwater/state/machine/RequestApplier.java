@@ -427,7 +427,7 @@ final class RequestApplier {
       case ENABLE_TOKEN -> parts.tokens.enable(command.getEnableToken());
       case SEAL ->
           parts.lifecycle = parts.lifecycle.toBuilder().setSealedAs(command.getSeal()).build();
-      case FINALIZE_UPGRADE -> parts.cluster.raiseWireVersion(command.getFinalizeUpgrade());
+      case FINALIZE_UPGRADE -> parts.raiseWireVersion(command.getFinalizeUpgrade(), nowMs);
       case ENROL -> {
         parts.cluster.enrol(command.getEnrol());
         noteForARestore(command);

@@ -56,7 +56,7 @@ final class StateParts {
     timeMs = saved.getTimeMs();
     installedSwitches = DeviceSet.parse(saved.getInstalledSwitches());
     cluster = new MembershipState(saved.getCluster());
-    queries = new QueryState(saved.getQueries(), cluster.enrolled().size());
+    queries = new QueryState(saved.getQueries(), cluster.enrolled().size(), cluster.wireVersion());
     answers = new AnswerState(store, saved.getAnswers());
     tokens = new TokenState(saved.getTokensList());
     audit = new AuditLog(store, saved.getAuditSequence(), saved.getAuditGapsMap());
@@ -106,6 +106,11 @@ final class StateParts {
 
   boolean isFormed() {
     return queries.plan().version() != 0;
+  }
+
+  void raiseWireVersion(int version, long nowMs) {
+    cluster.raiseWireVersion(version);
+    queries.noteWireVersion(version, nowMs);
   }
 
   /** Undoes a timestamp from a clock that was far ahead. */

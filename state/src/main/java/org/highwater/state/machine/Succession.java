@@ -50,7 +50,7 @@ final class Succession {
   /** The switches are enrolled at once, since their clocks are needed. */
   void fromBackup(Form form, Backup backup) {
     audit("offline_restore", form);
-    parts.cluster.raiseWireVersion(backup.getCluster().getWireVersion());
+    parts.raiseWireVersion(backup.getCluster().getWireVersion(), form.getUnixMs());
     parts.cluster.restore(backup.getCluster());
     parts.cluster.restoreCertificates(backup.getCluster());
     parts.alerts.noteRestart(backup.getAlerts().getDestinationsList());

@@ -97,6 +97,18 @@ public record QueryVersion(
     return Math.max(planned.firstEpoch(), receipt.getToldFirstEpoch());
   }
 
+  /** Of an edit: its first epoch in the cluster where it was made, which a restore leaves alone. */
+  public long originalFirstEpoch() {
+    return receipt.getOriginalFirstEpoch() == 0
+        ? planned.firstEpoch()
+        : receipt.getOriginalFirstEpoch();
+  }
+
+  QueryVersion notingOriginalFirstEpoch() {
+    return new QueryVersion(
+        planned, receipt.toBuilder().setOriginalFirstEpoch(originalFirstEpoch()).build());
+  }
+
   /** Whether it needs its full window, or carries on one that an earlier version still needed. */
   public boolean awaitsFullWindow() {
     return planned.envelope().needsFullWindow() || receipt.getInheritedEpochs() > 0;

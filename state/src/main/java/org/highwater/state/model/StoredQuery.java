@@ -232,8 +232,11 @@ public record StoredQuery(
     List<QueryVersion> all = new ArrayList<>();
     for (QueryVersion each : versions) {
       long lastEpoch = all.size() + 1 == versions.size() ? PlannedQuery.STANDING : firstEpoch - 1;
+      QueryVersion dated =
+          all.isEmpty() || each.planned().isPendingEdit() ? each : each.notingOriginalFirstEpoch();
       all.add(
-          each.with(each.planned().withEpochs(firstEpoch, lastEpoch).withPendingEdit(false))
+          dated
+              .with(each.planned().withEpochs(firstEpoch, lastEpoch).withPendingEdit(false))
               .inheriting(0));
     }
     return with(all);

@@ -28,6 +28,7 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.tls.WireVersion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -142,6 +143,7 @@ class DepartedLabelsTest {
 
   @Test
   void anEditOfOneWindowDoesNotLowerWhatAnotherIsCountedAt() {
+    finalizeUpgrade();
     PlannedQuery older =
         replica.submit("SELECT dst_ip@customers HAVING SUM(bytes) > 5000 OVER 5m WITHIN 10%");
     run(3);
@@ -158,6 +160,7 @@ class DepartedLabelsTest {
 
   @Test
   void aNewWindowIsCountedAtTheLimitAtWhichItWasPriced() {
+    finalizeUpgrade();
     submit();
     put(Map.of("big", 90_000, "small", 700));
     run(3);
@@ -172,6 +175,7 @@ class DepartedLabelsTest {
       value = "PF-4104: a window that is edited to use a column is counted at its former limits",
       withExceptions = AssertionError.class)
   void aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced() {
+    finalizeUpgrade();
     submit();
     PlannedQuery plain =
         replica.submit("SELECT dst_ip@customers HAVING SUM(bytes) > 5000 OVER 5m WITHIN 10%");
@@ -183,6 +187,32 @@ class DepartedLabelsTest {
     run(3);
 
     assertThat(leastOfNewestIn(now())).isEqualTo(priced);
+  }
+
+  @Test
+  void aWindowThatAnEarlierReleaseMayHaveCountedIsCountedAsThatDid(@TempDir Path directory)
+      throws IOException {
+    submit();
+    put(Map.of("big", 90_000, "small", 700));
+    run(3);
+    submit();
+    assertThat(leastOfNewestIn(now())).as("while both releases run").isEqualTo(10);
+
+    finalizeUpgrade();
+    assertThat(leastOfNewestIn(now())).as("once they no longer do").isEqualTo(10);
+
+    submit();
+    Plan before = plan();
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+    assertThat(plan().activeIn(now()))
+        .isEqualTo(before.activeIn(now()))
+        .extracting(entry -> entry.query().threshold().value())
+        .containsExactly(10.0, 10.0, 700.0);
+  }
+
+  private void finalizeUpgrade() {
+    replica.request(Command.newBuilder().setFinalizeUpgrade(WireVersion.newest()));
   }
 
   private double leastOfNewestIn(long epoch) {

@@ -207,7 +207,7 @@ class QueryEditsTest {
       saved = SavedQueries.parseFrom(file);
     }
 
-    QueryState queries = new QueryState(saved, 16);
+    QueryState queries = new QueryState(saved, 16, replica.state.wireVersion());
 
     assertThat(queries.save()).isEqualTo(saved);
     assertThat(queries.plan().queries())

@@ -79,11 +79,14 @@ public final class QueryViews {
     List<QueryVersion> all = stored.versions();
     for (QueryVersion version :
         all.subList(Math.max(0, all.size() - MAX_VERSIONS_SHOWN), all.size())) {
-      list.addObject()
-          .put("version", version.planned().queryVersion())
+      ObjectNode json = list.addObject();
+      json.put("version", version.planned().queryVersion())
           .put("from_epoch", version.planned().firstEpoch())
           .put("saved_at_ms", version.receipt().getSubmittedAtMs())
           .setAll(forms(version.query()));
+      if (version.originalFirstEpoch() != version.planned().firstEpoch()) {
+        json.put("original_from_epoch", version.originalFirstEpoch());
+      }
     }
     return list;
   }

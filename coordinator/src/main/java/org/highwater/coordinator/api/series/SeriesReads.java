@@ -150,7 +150,7 @@ public final class SeriesReads {
     for (int i = 1; i < versions.size(); i++) {
       PlannedQuery before = versions.get(i - 1).planned();
       PlannedQuery after = versions.get(i).planned();
-      long byMs = Epochs.startMs(after.firstEpoch());
+      long byMs = Epochs.startMs(versions.get(i).originalFirstEpoch());
       if (byMs <= fromMs || after.isPendingEdit()) {
         continue;
       }
