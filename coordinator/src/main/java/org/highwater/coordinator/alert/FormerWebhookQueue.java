@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.message.SentAlert;
@@ -80,9 +82,13 @@ final class FormerWebhookQueue {
   }
 
   private List<SentAlert> resolved(FormerWebhook former, AlertRule rule, int most) {
+    // An alert that the present webhook has yet to be sent may be one that this webhook holds.
     Set<String> firing =
-        state.alerts().unresolvedOf(rule).stream()
-            .map(sent -> Alert.incident(rule, sent.getTrack()))
+        Stream.concat(
+                state.alerts().unresolvedOf(rule).stream().map(SentAlert::getTrack),
+                state.alerts().progressOf(rule).getTracksList().stream()
+                    .filter(AlertTrack::getFiring))
+            .map(track -> Alert.incident(rule, track))
             .collect(Collectors.toSet());
     return former.getFiringList().stream()
         .filter(sent -> sent.getRule() == rule.getNumber())
