@@ -28,7 +28,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-3202](Y-3202-edits-cost-a-step-its-keys.md). Edits, even renames, cost a step its keys and its promised accuracy
 - [L-3703](L-3703-a-bad-bit-stopped-every-series.md). One bad bit in the leader's store stopped every series
 
-## Incidents and windows by label, found at `eb42b7bc`
+## Incidents, alerts and windows by label, found at `eb42b7bc` or in their fixes
 
 - [C-4201](C-4201-a-new-leader-records-an-attack-twice.md). A change of leader records one attack as two incidents
 - [C-4202](C-4202-a-narrowed-attack-cannot-be-printed.md). An attack that narrows has a report that cannot be printed
@@ -37,6 +37,12 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [C-4205](C-4205-an-ended-flood-hides-a-carpet.md). A flood that has ended hides a later attack on its prefix from the incidents
 - [C-4206](C-4206-an-attack-early-in-an-outage-is-not-recorded.md). An attack early in a long outage is in no incident and no scrape
 - [C-4207](C-4207-an-attack-in-an-outage-loses-its-start.md). An attack that begins while the majority is away loses its start and its peak
+- [C-5001](C-5001-apply-ran-out-of-rules.md). An `apply` that fits the quota of rules was refused halfway
+- [C-5002](C-5002-apply-announced-a-route-of-neither-file.md). `apply` blackholed a host that neither the old files nor the new would
+- [C-5003](C-5003-a-restore-moved-a-filters-edit.md). After a restore, a bill named a filter that it had not counted
+- [C-5004](C-5004-a-former-webhook-heard-a-false-end.md). A webhook was told that a flood which went on was resolved
+- [C-5005](C-5005-a-window-restarted-in-an-upgrade.md). In a rolling upgrade, a window by label kept restarting
+- [C-5006](C-5006-a-slow-alertmanager-delayed-incidents.md). One slow Alertmanager delayed everybody's incidents
 - [PF-4103](PF-4103-an-edit-restarts-another-window.md). An edit of one query restarts the window of another
 - [PF-4104](PF-4104-a-window-is-counted-at-a-former-limit.md). A window is admitted at the present limits, and counted at a former one (partly open)
 - [PF-4105](PF-4105-a-grown-list-reserves-no-memory.md). After a list gains customers, a scan elsewhere empties the query by customer

@@ -51,6 +51,10 @@ final class UnreadEpochs {
   private Set<IncidentAlert> seenAlerts = Set.of();
   private long position;
 
+  // The latest run of epochs that this leader saw published, each before the next one closed.
+  private long timelyFromEpoch;
+  private long timelyThroughEpoch = -1;
+
   /**
    * @param fromEpoch the first that an earlier leader may not have saved
    */
@@ -81,6 +85,8 @@ final class UnreadEpochs {
    *
    * <p>After an outage the newest epoch is published first. Which incident an attack continues
    * depends on what came before, so an epoch also waits until the rules have read the earlier ones.
+   * Epochs that came in time are no backlog, and a rule that has not read one has a slow
+   * destination.
    *
    * @param matters whether a query's new answers can change an incident
    */
@@ -109,6 +115,12 @@ final class UnreadEpochs {
           .forEach(entry -> newsAtMs.put(entry.epoch(), nowMs));
       position = page.getLast().position();
     }
+    if (highest > timelyThroughEpoch
+        && nowMs < Epochs.closeMs(highest + 1)
+        && state.latestOfAll(known.queries(), highest).isPresent()) {
+      timelyFromEpoch = highest == timelyThroughEpoch + 1 ? timelyFromEpoch : highest;
+      timelyThroughEpoch = highest;
+    }
     long awaitedEpoch = firstAwaitedBy(known);
     List<Whole> ready = new ArrayList<>();
     newsAtMs.forEach(
@@ -132,6 +144,7 @@ final class UnreadEpochs {
                     .filter(query -> query.planned().isActiveIn(awaited.getValue()))
                     .isPresent())
         .mapToLong(Map.Entry::getValue)
+        .map(epoch -> epoch < timelyFromEpoch ? epoch : Math.max(epoch, timelyThroughEpoch + 1))
         .min()
         .orElse(Long.MAX_VALUE);
   }

@@ -24,6 +24,7 @@ import org.highwater.state.machine.Replica;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Incident;
 import org.highwater.state.model.IncidentArchive;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exact answers about floods, which go through the real state, the real decisions on alerts and a
@@ -47,6 +48,7 @@ final class ModelRecorder implements AutoCloseable {
   private final List<Long> unpublished = new ArrayList<>();
   private IncidentSession session;
   private long nextEpoch;
+  private @Nullable Rule stalled;
 
   ModelRecorder(Path directory) throws IOException {
     replica = new Replica(directory).formed(1);
@@ -86,6 +88,11 @@ final class ModelRecorder implements AutoCloseable {
       unpublished.add(nextEpoch);
       replica.nowMs = Epochs.closeMs(nextEpoch) + 100;
     }
+  }
+
+  /** Its destination has yet to reply, so it reads no further answer. */
+  void stallNewestRule() {
+    stalled = rules.getLast();
   }
 
   void changeLeader() {
@@ -136,7 +143,9 @@ final class ModelRecorder implements AutoCloseable {
     for (Rule rule : rules) {
       Answer answer = answer(rule, epoch);
       replica.publish(answer);
-      rule.alerts().accept(answer);
+      if (!rule.equals(stalled)) {
+        rule.alerts().accept(answer);
+      }
     }
   }
 
