@@ -219,7 +219,7 @@ public final class LastResort {
         turnsOfProvisional == 2
             ? waitMs + TimeBudget.HEARTBEAT_MS
             : 2 * TimeBudget.LAST_RESORT_TURN_MS;
-    long emptyAfterMs = lastTurnMs + stallMs / 2;
+    long emptyAfterMs = (long) lastTurnMs + stallMs / 2;
     List<Answer> answers = new ArrayList<>();
     for (PlannedQuery query : lacking) {
       Answer answer = from.answerTo(query);
