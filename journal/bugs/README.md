@@ -833,3 +833,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [V-3006](V-3006-one-slow-machine-delays-every-answer.md). One slow machine added about 700 ms to every wait
 - [S-4901](S-4901-a-slow-participant-holds-up-the-merge.md). A participant with slow workers cost a first answer most of its switches
 - [S-4902](S-4902-a-return-restarts-a-resend.md). A switch that moved back to its home sent a late epoch again from its start
+- [S-4903](S-4903-a-cut-off-leader-raises-its-term.md). A leader whose site was cut off handed the lead to its neighbour

@@ -190,7 +190,7 @@ public final class FollowerTracker {
   }
 
   /** Whether this node and the voters that answer it now are a majority. */
-  boolean hearsMajority(long term) {
+  public boolean hearsMajority(long term) {
     return quorumNanos(term) > clock.monotonicNanos() - RESPONSIVE_NANOS;
   }
 

@@ -84,7 +84,10 @@ final class Watchdog implements AutoCloseable {
         && progress.role() == RaftNode.Role.LEADER
         && transfer.isDone()) {
       boolean replaceable = node.followers().othersCanElect();
-      if (replaceable || progress.successorIndex().isPresent()) {
+      // A successor that is cut off with this node would only raise its term.
+      if (replaceable
+          || (progress.successorIndex().isPresent()
+              && node.followers().hearsMajority(progress.term()))) {
         LOG.info(
             "This node is out of the coordinators' view or short of room, so another is asked to lead");
         transfer = replaceable ? node.resign() : node.transferLeadership();
