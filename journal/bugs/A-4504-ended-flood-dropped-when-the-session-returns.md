@@ -12,7 +12,7 @@ The route waited in GoBGP's table for its hold-down. `unconfirmed` stood both fo
 
 ## Fix
 
-A route's report in the log says `never_sent` until a delivery or a check of `RouteWatch` shows that a peer has it. The leader ends such a lease at the moment from which it would begin none: when the flood has been gone for a minute, or for a shorter hold-down. The alert goes on firing, and gets a route at once if the flood returns. An approved route stays.
+A route's report in the log says `never_sent` until a delivery or a check of `RouteWatch` shows that a peer has it. The leader ends such a lease at the moment from which it would begin none: when the flood has been gone for a minute, or for a shorter hold-down. The alert goes on firing, and gets a route at once if the flood returns. An approved route stays. [A-5101](A-5101-a-host-keeps-an-unsent-route.md) was a remainder.
 
 Deliveries alone would not do. The first reply can come before GoBGP has sent a healthy route, and the next a minute later, just when a route that hides its attack would be recalled. Deciding in `mitigate` would forget at its restart.
 

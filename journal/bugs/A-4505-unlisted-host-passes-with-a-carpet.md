@@ -32,5 +32,5 @@ The tester's script failed before the fix. It and its control passed after it, o
 ## Cost
 
 About 22 bytes and one more interval for each wider key of a range. It was not timed.
-A range alone drops no carpet before `upgrade finalize`, since reducers state no parts on the old wire, nor by an extended revision, nor if its bounds are as wide as half a key. In a range that stops short of hosts, a key of two longest prefixes needs a query for hosts.
+A range alone drops no carpet before `upgrade finalize`, since reducers state no parts on the old wire, nor by an extended revision. It also spared real carpets, until [A-5104](A-5104-a-range-to-blocks-dropped-no-carpet.md) and [A-5105](A-5105-sampling-error-hid-a-dense-carpet.md).
 A key with several large unlisted hosts still counts as a piece of the carpet.

@@ -10,7 +10,7 @@ Found by a model that tested the input and had not written it, with scripted rou
 
 ## Fix
 
-`StatedBoots` takes the boot of each set's first record, in flows or options, before the set counts. If that is over 2 s from all of the run's, and there has been a gap since the last, the templates and rates from before the latest gap end, and the open epochs are lost. The new run's own stay, though its boot comes after them. Another boot without a gap is a clock that was set.
+`StatedBoots` takes the boot of each set's first record, in flows or options, before the set counts. If that is over 2 s from all of the run's, and there has been a gap since the last, the templates and rates from before the latest gap end, and the open epochs are lost. The new run's own stay, though its boot comes after them. Another boot without a gap is a clock that was set. [I-5103](I-5103-cards-end-each-others-templates.md) corrected this for line cards.
 
 A first version judged after each message, when the gap is known exactly. It passed one misread record on, to an epoch that was lost anyway.
 

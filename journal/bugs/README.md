@@ -164,6 +164,10 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-4609](I-4609-a-removed-rate-never-lapses.md). A port's rate that was removed keeps its router `missing`
 - [I-4801](I-4801-a-piped-captures-clock-may-lag.md). A piped capture whose clock is slightly behind counts in `ok` answers
 - [I-4610](I-4610-options-every-ten-minutes.md). No fact lets a router count whose options come every ten minutes
+- [I-5102](I-5102-an-empty-rate-under-other-scopes.md). A rate of 0 was ignored unless its scope was strictly narrower
+- [I-5103](I-5103-cards-end-each-others-templates.md). Two line cards' boots ended each other's templates for ever
+- [I-5106](I-5106-an-empty-rate-without-traffic.md). A rate of 0 that no traffic has keeps its router `missing`
+- [I-5107](I-5107-a-clocks-step-beside-a-loss.md). A clock's step beside a lost datagram ends a router's templates
 - [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
 - [G-222](G-222-unreadable-records-from-the-core.md). Records without addresses from a core port made a router missing
 - [K-3012](K-3012-a-quick-seal-missed-late-news.md). A capture's quick seal missed late drops and late frames
@@ -702,6 +706,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-4505](A-4505-unlisted-host-passes-with-a-carpet.md). A range with no query for hosts dropped a host's prefix near a carpet
 - [A-4506](A-4506-cancelled-query-rewrites-evidence.md). Cancelling the query for /24s turned its past carpet into evidence for the /16
 - [A-4507](A-4507-host-filling-a-window-passes-with-a-carpet.md). While a host's flood filled a range's window, its /25 passed with the carpet beside it
+- [A-5101](A-5101-a-host-keeps-an-unsent-route.md). A host's flood kept the unsent route of an ended carpet
+- [A-5104](A-5104-a-range-to-blocks-dropped-no-carpet.md). A range that stops at /24 no longer dropped an even carpet
+- [A-5105](A-5105-sampling-error-hid-a-dense-carpet.md). On samples, a range no longer dropped a dense carpet
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
 - [K-3002](K-3002-share-fires-for-a-bystander.md). An alert on a share fired for a bystander as traffic moved to a late router
 - [K-3044](K-3044-rules-without-early-notices.md). Nothing showed which rules get early notices

@@ -177,6 +177,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [A second reading of the token buckets](second-reading-sums.md)
 - [The documents of `0f1b7579`, against the promises](review-of-the-documents.md)
 - [Trying to break the evidence for wide routes](breaking-wide-routes.md)
+- [Testing the fixes for empty rates, boots and carpets](testing-the-fixes-for-rates-and-carpets.md)
 
 ## Tests that were restated or deleted
 

@@ -404,6 +404,92 @@ class RouterSamplersTest extends ScriptedRouter {
     assertThat(collector.isComplete(8)).isEqualTo(isRepeated);
   }
 
+  /** A template, a card, a process, a sampler that records do not name, and the device. */
+  @ParameterizedTest
+  @CsvSource({"145, 10", "141, 10", "143, 10", "48, 10", "130, 149"})
+  void anEmptyRateIsHeededBesideAScopeThatOnlyOverlapsItsOwn(int rated, int empty) {
+    samplingRate = 1_000;
+    LongConsumer exports =
+        ms -> {
+          export(1, OPTIONS, about(rated, rated == 145 ? FLOWS : 1).with(RATE, 1_000));
+          export(1, OPTIONS + 1, about(empty, 1).with(RATE, 0));
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 1).with(LINE_CARD, 1).with(143, 1));
+        };
+    run(40, exports);
+    assertMissing(EPOCH, "records_without_sampler");
+
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    run(40, exports);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 149", "48, 149", "48, 10", "149, 130"})
+  void anEmptyRateYieldsToANarrowerOneThatSurelyCoversTheRecord(int rated, int empty) {
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, about(rated, 1).with(RATE, 1_000));
+          if (ms > 26_000) {
+            export(1, OPTIONS + 1, about(empty, 1).with(RATE, 0));
+          }
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, 1).with(SAMPLER, 1));
+        });
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+    assertThat(counted(EPOCH + 1, VICTIM)).isEqualTo(50_000);
+  }
+
+  @Test
+  void anEmptyRateThatComesLateCostsWhatAnUnnamedSamplerHasScaled() {
+    samplingRate = 1_000;
+    run(
+        40,
+        ms -> {
+          if (ms == 26_050) {
+            export(1, OPTIONS + 1, about(INTERFACE, 6).with(RATE, 0));
+          }
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, sampler(1, 1_000));
+          }
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, ms < 25_000 ? 6 : 5));
+        });
+
+    assertMissing(EPOCH, "exporter_rate_changes");
+  }
+
+  private void assertCountedAfterAnEmptyRate(int scope, int untilMs, int input) {
+    samplingRate = 1_000;
+    run(
+        60,
+        ms -> {
+          export(1, OPTIONS, about(DOMAIN, 1).with(RATE, 1_000));
+          if (ms < untilMs) {
+            export(1, OPTIONS + 1, about(scope, 6).with(RATE, 0));
+          }
+          export(1, FLOWS, flow(VICTIM, 1).with(INTERFACE, input));
+        });
+
+    assertThat(collector.isComplete(8)).isTrue();
+    assertThat(counted(8, VICTIM)).isEqualTo(50_000);
+  }
+
+  /** A port that says 0 no more, an idle one beside an unknown input, and an idle sampler. */
+  @ParameterizedTest
+  @CsvSource({"10, 5000, 6", "10, 60000, 0", "48, 60000, 5"})
+  void theOperatorsWordEndsTheDoubtOfAnEmptyRate(int scope, int untilMs, int input) {
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    assertCountedAfterAnEmptyRate(scope, untilMs, input);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-5106: a rate of 0 that is no longer stated keeps its router missing",
+      withExceptions = AssertionError.class)
+  void anEmptyRateThatIsNoLongerStatedCostsNothing() {
+    assertCountedAfterAnEmptyRate(INTERFACE, 5_000, 6);
+  }
+
   private void exportBesideAnEmptyRate(int domainsRate, int scope, int ofRecord) {
     export(1, OPTIONS, about(DOMAIN, 1).with(RATE, domainsRate));
     export(1, OPTIONS + 1, about(scope, 6).with(RATE, 0));
@@ -484,6 +570,55 @@ class RouterSamplersTest extends ScriptedRouter {
 
     assertThat(given).allMatch(row -> row.dst().equals(VICTIM));
     assertThat(collector.isComplete(EPOCH)).isFalse();
+  }
+
+  /** Each card states its own boot. Two templates come 3 s apart, and then every so often. */
+  @ParameterizedTest
+  @CsvSource({"2, 10000, 0", "8, 1800000, 0", "2, 10000, 5000"})
+  void cardsWithTheirOwnBootsDoNotEndEachOthersTemplates(int cards, int everyMs, int lostEarly) {
+    samplingRate = 1;
+    int[] lost = {0};
+    run(
+        60,
+        ms -> {
+          for (int card = 0; card < cards; card++) {
+            lost[0] += ms < 25_000 ? lostEarly : 0;
+            for (int second = 0; second < 2; second++) {
+              Fields flow = flow(second == 0 ? VICTIM : OTHER, 1).with(160, 1 + 30_000L * card);
+              byte[] flows = datagram(1, FLOWS + second, flow);
+              boolean defines = card == 0 && ms % everyMs == 50 + 3_000 * second;
+              sendRenumbered(ms, defines ? flows : withoutTemplate(flows), lost[0]);
+            }
+          }
+        });
+
+    assertThat(collector.isComplete(8)).isTrue();
+    assertThat(counted(8, VICTIM)).isEqualTo(50L * cards);
+  }
+
+  @Test
+  void aRestartAmongUnreadMessagesStillEndsTheTemplates() {
+    samplingRate = 1;
+    run(
+        40,
+        ms -> {
+          int leap = ms < 10_000 ? 0 : 1_000;
+          byte[] flows = datagram(1, FLOWS, flow(VICTIM, 1).with(160, ms < 10_000 ? 1 : 9_000));
+          sendRenumbered(ms, ms == 50 ? flows : withoutTemplate(flows), leap);
+          if (ms < 10_000) {
+            sendRenumbered(ms, withoutTemplate(datagram(1, FLOWS + 1, flow(OTHER, 1))), leap);
+          }
+        });
+
+    assertMissing(EPOCH, "sets_without_template");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-5107: a clock's step beside a lost datagram ends the templates",
+      withExceptions = AssertionError.class)
+  void aClocksStepBesideALostDatagramKeepsTheTemplates() {
+    onlyATemplateFromBeforeAGapEndsWithAnotherBoot(1, 2_501, false, true);
   }
 
   /**

@@ -342,12 +342,10 @@ final class RuleOutbox {
    */
   private void recallUnsent(AlertRule rule, RevisionFollower follower, long present) {
     AlertProgress told = delivered(rule);
-    Map<String, RouteReport> watched = state.alerts().progressOf(rule).getRoutesMap();
+    AlertProgress saved = state.alerts().progressOf(rule);
     for (Alert alert : follower.firing()) {
       String key = alert.track().getKey();
-      RouteReport report = told.getRoutesOrDefault(key, RouteReport.getDefaultInstance());
-      if (report.getNeverSent()
-          && watched.getOrDefault(key, report).getNeverSent()
+      if (RouteWatch.wasNeverSent(told, saved, key)
           && !withDecision(alert).track().hasApproved()
           && isTooLateForARoute(alert, follower, present)) {
         alerts.add(alert.resolvedAt(alert.epoch()));

@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A key wider than a host is <em>proved</em> by an epoch if {@link SpreadFloods} finds it there
  * and in as many epochs before as the rule's {@code for} asks. Only answers that lack no awaited
  * switch count, together with those of the owner's other queries over the same reports. A proof
- * begins a route only while it is recent. It keeps one while the alert fires, but for only a
- * hold-down once a later answer has refuted it, so a host's flood does not prolong a carpet's
- * route. journal/evidence-for-wide-routes.md has the options.
+ * begins a route only while it is recent. It keeps one that a peer was sent while the alert fires,
+ * but for only a hold-down once a later answer has refuted it, so a host's flood does not prolong a
+ * carpet's route. journal/evidence-for-wide-routes.md has the options.
  */
 public final class RouteEvidence {
   /** The rule's own answers, as far as it has read them. */
@@ -132,7 +132,10 @@ public final class RouteEvidence {
                 && last.getSinceEpoch() == track.getSinceEpoch()
                 && last.getTraffic().equals(track.getTraffic());
         AlertTrack verdict = last != null && isSame ? last : AlertTrack.getDefaultInstance();
-        judged.setTracks(i, judgement.on(track, verdict, hasRoute(after, track.getKey())));
+        boolean hasStood =
+            hasRoute(after, track.getKey())
+                && !RouteWatch.wasNeverSent(after, state.alerts().progressOf(rule), track.getKey());
+        judged.setTracks(i, judgement.on(track, verdict, hasStood));
       } else if (isJudged(track)) {
         judged.setTracks(i, withoutVerdict(track));
       }
@@ -286,7 +289,7 @@ public final class RouteEvidence {
     /**
      * @param last has the last verdict on the same alert and traffic, if there was one
      */
-    AlertTrack on(AlertTrack track, AlertTrack last, boolean hasRoute) {
+    AlertTrack on(AlertTrack track, AlertTrack last, boolean hasStood) {
       Query query = stored.at(track.getListedEpoch()).query();
       Target target = Target.of(query, partsOf(track));
       LongFunction<@Nullable Finding> findingAt =
@@ -310,7 +313,7 @@ public final class RouteEvidence {
       long unprovedThrough = isRefuted ? Math.max(refuted, completeEpoch - 1) : proved;
       boolean holds =
           unprovedThrough < proved + rule.getHoldDownEpochs()
-              && (hasRoute || proved >= oldestEpoch);
+              && (hasStood || proved >= oldestEpoch);
       AlertTrack.Builder judged = withoutVerdict(track);
       if (proved != 0 && holds) {
         return judged.setProvedEpoch(proved).setRefutedSince(isRefuted).build();

@@ -73,6 +73,12 @@ public final class RouteWatch {
         .build();
   }
 
+  /** Whether neither the last delivery nor the checks in the log show that a peer had the route. */
+  public static boolean wasNeverSent(AlertProgress delivered, AlertProgress saved, String key) {
+    RouteReport report = delivered.getRoutesOrDefault(key, RouteReport.getDefaultInstance());
+    return report.getNeverSent() && saved.getRoutesOrDefault(key, report).getNeverSent();
+  }
+
   private final class Watched {
     /** A reply says nothing about a route that was announced after the question was sent. */
     private final Set<String> asked = new HashSet<>();

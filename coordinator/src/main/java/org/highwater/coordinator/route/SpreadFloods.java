@@ -200,24 +200,40 @@ final class SpreadFloods {
   }
 
   /**
-   * Whether a host can have over half of what the key has beyond an even share. The range's own
-   * answer bounds its largest host, and so does each answer for hosts.
+   * The range's own answer bounds the key's largest host, and so does each answer for hosts. A
+   * range that stops short of hosts sees no further than its longest prefixes, so it is enough that
+   * those share the key, unless an answer for hosts lists one that may have most of it.
    */
   private boolean mayBeMostlyOneHost(ListedKey key, List<Hosts> listedHosts) {
     Prefix prefix = wide.targetOf(key).prefix();
     int hostLength = Listing.hostLength(prefix.v6());
+    double mostOfHost = mostOfOnePart(key, hostLength - prefix.length());
     double largest = requireNonNullElse(key.partUpper(), key.upper());
+    boolean listsLargeHost = false;
     for (Hosts hosts : listedHosts) {
       if (hosts.listing().destination().longest(prefix.v6()) == hostLength) {
-        double most =
-            strictlyInside(prefix, hosts.byAddress())
-                .mapToDouble(Part::upper)
-                .reduce(hosts.listing().unlistedUpper(), Math::max);
-        largest = Math.min(largest, most);
+        double listed =
+            strictlyInside(prefix, hosts.byAddress()).mapToDouble(Part::upper).max().orElse(0);
+        if (Math.max(listed, hosts.listing().unlistedUpper()) <= mostOfHost) {
+          return false;
+        }
+        listsLargeHost |= listed > mostOfHost;
       }
     }
-    double evenShare = Math.scalb(1.0, prefix.length() - hostLength);
-    return largest > key.lower() * (1 + evenShare) / 2;
+    int partBits = wide.destination().longest(prefix.v6()) - prefix.length();
+    return largest > (listsLargeHost ? mostOfHost : mostOfOnePart(key, partBits));
+  }
+
+  /**
+   * The highest upper bound that a part, so many bits longer, may have in a piece of a carpet: an
+   * even share and half of the rest. That is reckoned from the key's lower bound, unless even parts
+   * could then fail by their error alone, and from its upper bound at most.
+   */
+  private static double mostOfOnePart(ListedKey key, int bits) {
+    double evenShare = Math.scalb(1.0, -bits);
+    double allowedShare = (1 + evenShare) / 2;
+    double evenUpper = evenShare * key.upper() + (key.upper() - key.lower());
+    return Math.max(allowedShare * key.lower(), Math.min(evenUpper, allowedShare * key.upper()));
   }
 
   private static boolean continues(Prefix prefix, NavigableMap<Prefix, List<Part>> earlier) {

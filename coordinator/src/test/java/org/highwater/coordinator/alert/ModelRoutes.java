@@ -72,6 +72,9 @@ final class ModelRoutes implements AutoCloseable {
 
   final List<Announcement> announcements = new ArrayList<>();
 
+  /** The most that an estimate is off, as a share of the threshold. */
+  double epsilon = 0.05;
+
   int routerDelayEpochs;
   int deathEpoch = Integer.MAX_VALUE;
   IntPredicate isOutage = epoch -> false;
@@ -271,7 +274,7 @@ final class ModelRoutes implements AutoCloseable {
             ALL.minus(contributors),
             null,
             query.threshold().value(),
-            0.05,
+            epsilon,
             1e-6,
             keysOf(query, bytesOf(reports)))
         .withWindow(firstEpoch() + start, gaps)
@@ -283,7 +286,7 @@ final class ModelRoutes implements AutoCloseable {
   private List<ListedKey> keysOf(Query query, Map<Prefix, Double> bytes) {
     KeyPart part = query.key().getFirst();
     double threshold = query.threshold().value();
-    double error = 0.05 * threshold;
+    double error = epsilon * threshold;
     Map<Prefix, ListedKey> listed = new LinkedHashMap<>();
     Map<Prefix, Double> parts = new HashMap<>();
     bytes.forEach(

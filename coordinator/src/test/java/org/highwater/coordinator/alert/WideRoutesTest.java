@@ -313,6 +313,62 @@ class WideRoutesTest {
   }
 
   @Test
+  void aRangeDropsADenseCarpetThoughItsBoundsAreAsWideAsOnSamples() {
+    model.epsilon = 0.125;
+    model.rule(model.query("dst_ip/16..32", 20, 1), 1, LONG);
+    model.flood("203.0.112.0/28", 9 * 20, 0, 0, EVER);
+    model.runThrough(0);
+    assertThat(model.routes()).hasSize(8).allMatch(route -> route.length() == 31);
+  }
+
+  @Test
+  void wideBoundsDoNotLetAHostsBlockPassWithTheCarpetBesideIt() {
+    model.epsilon = 0.125;
+    assertARangeSparesAHostsBlockBesideACarpet();
+  }
+
+  @Test
+  void aRangeThatStopsAtBlocksDropsAnEvenCarpet() {
+    model.rule(model.query("dst_ip/16..24", 20, 1), 1, LONG);
+    model.flood("203.0.112.0/20", 200, 0, 0, EVER);
+    model.runThrough(0);
+    assertThat(model.routes()).hasSize(8).allMatch(route -> route.length() == 23);
+  }
+
+  /** In the last, the two blocks are nearly even, and only the query for hosts can tell. */
+  @ParameterizedTest
+  @CsvSource({"0.05, 17, 4.5, false", "0.125, 17, 5.5, false", "0.05, 13.5, 10, true"})
+  void aRangeThatStopsAtBlocksSparesAHostsPairOfThemBesideACarpet(
+      double epsilon, double hostGbps, double restGbps, boolean hasHosts) {
+    model.epsilon = epsilon;
+    if (hasHosts) {
+      model.query("dst_ip", 10, 1);
+    }
+    model.rule(model.query("dst_ip/16..24", 20, 1), 1, LONG);
+    model.flood(VICTIM, hostGbps, 0, 0, EVER);
+    model.flood("203.0.112.0/24", restGbps, 0, 0, EVER);
+    model.flood("203.0.114.0/23", 25, 0, 0, EVER);
+    model.flood("203.0.116.0/22", 50, 0, 0, EVER);
+    model.runThrough(12);
+    assertThat(model.routes()).hasSize(3).noneMatch(route -> route.covers(prefix(VICTIM)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3, false", "2, 3, true", "0, 1000, true"})
+  void aHostsFloodDoesNotKeepTheUnsentRouteOfAnEndedCarpet(
+      int sessionDownFrom, int endOfCarpet, boolean stays) {
+    addPlainRules(1, 1);
+    model.isSessionDown = epoch -> epoch >= sessionDownFrom && epoch < 20;
+    model.flood(BLOCK, 80, 0, 0, endOfCarpet);
+    model.flood(VICTIM, 40, 0, 0, EVER);
+    for (int epoch : List.of(14, 40)) {
+      model.runThrough(epoch);
+      assertThat(model.routes()).contains(prefix(VICTIM));
+      assertThat(model.routes().contains(prefix(BLOCK))).isEqualTo(stays);
+    }
+  }
+
+  @Test
   void aFloodThatEndedWhileTheSessionWasDownLeavesNoRouteToSend() {
     addPlainRules(1, 1);
     model.isSessionDown = epoch -> true;

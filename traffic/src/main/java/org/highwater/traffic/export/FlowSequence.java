@@ -40,6 +40,8 @@ final class FlowSequence {
 
   // Of the last header, whether or not its records could be counted.
   private int headerSequence;
+  private int headerStep;
+  private int lastMessageBytes;
   private long headerSeconds = -1;
   private long headerUptimeMs;
 
@@ -85,6 +87,7 @@ final class FlowSequence {
     boolean restarted =
         headerSeconds >= 0 && (fellFar || leapt || (fell && exportSeconds > headerSeconds));
     headerSequence = sequence;
+    headerStep = step;
     headerSeconds = exportSeconds;
     headerUptimeMs = uptimeMs;
     return restarted;
@@ -92,12 +95,17 @@ final class FlowSequence {
 
   /**
    * Before a message is read: whether records may be missing ahead of it. Where an exporter counts
-   * a message's own records, only a step that no message could fill shows that.
+   * a message's own records, or the last could not be read, only a step that no message could fill
+   * shows that.
    */
   boolean maySkip(int sequence, int messageBytes) {
     int step = sequence - last;
-    if (!known || forgotten) {
-      return forgotten;
+    int mostRecords = Math.max(lastMessageBytes, messageBytes);
+    lastMessageBytes = messageBytes;
+    if (forgotten) {
+      return headerStep < 0 || headerStep > mostRecords;
+    } else if (!known) {
+      return false;
     } else if ((believedWays() & OWN_RECORD_WAYS) != 0) {
       return step < 0 || step > messageBytes;
     }

@@ -178,6 +178,19 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
     return names.keySet().containsAll(other.names.keySet());
   }
 
+  /**
+   * Whether its rate holds for a record that it surely covers, though the other scope's is empty.
+   * One that is not understood may be any part of a stream, down to a port.
+   */
+  boolean overridesEmpty(RateScope empty) {
+    if (empty.unreadHash != 0) {
+      return isNarrowerThan(empty)
+          && (namesSampler() || names.containsKey(Element.INGRESS_INTERFACE));
+    }
+    boolean isWholeDevice = empty.isOfDevice && empty.domain == 0 && empty.names.isEmpty();
+    return isNarrowerThan(empty) || (isWholeDevice && domain != 0);
+  }
+
   /** Of two that both cover a record, whether this one overrides the other. */
   boolean isNarrowerThan(RateScope other) {
     return namesSampler() != other.namesSampler()

@@ -35,8 +35,9 @@ import org.highwater.traffic.ipfix.Templates;
  *       is provisional, until options that cover the record agree with it.
  * </ol>
  *
- * <p>Options with an empty rate may mean that their scope is unsampled, or that it inherits. It has
- * a wider scope's rate only if the operator says that all monitors sample.
+ * <p>Options with an empty rate may mean that their scope is unsampled, or that it inherits. Its
+ * records have another scope's rate only if that is narrower and surely covers them, or if the
+ * operator says that all monitors sample.
  *
  * <p>Statements that disagree give no rate. A router announces a new rate only with its next
  * options, so a rate is known only up to when it was last stated. See journal/scopes-of-rates.md.
@@ -62,6 +63,9 @@ final class SamplingRates {
     boolean hasLapsed;
 
     long usedMs = Long.MIN_VALUE;
+
+    /** Whether it has scaled a record that no statement surely covers. */
+    boolean wasAssumed;
 
     Statement(RateScope scope, boolean isFixed) {
       this.scope = scope;
@@ -240,7 +244,7 @@ final class SamplingRates {
       router.rateChanges++;
       router.namesOfRates.addAll(scope.names().keySet());
       usedWhere(scope)
-          .filter(each -> each.rate > 1 && mayOverride(scope, each.scope))
+          .filter(each -> each.rate > 1 && (each.wasAssumed || !each.scope.overridesEmpty(scope)))
           .findAny()
           .filter(_ -> !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE))
           .ifPresent(each -> sink.rateChanged(each.rate, each.statedMs, 1));
@@ -432,6 +436,7 @@ final class SamplingRates {
   private void use(Finding found, long nowMs) {
     for (Statement each : found.grounds()) {
       each.usedMs = Math.max(each.usedMs, nowMs);
+      each.wasAssumed |= !found.isSure();
       used.add(each);
     }
   }
@@ -507,13 +512,8 @@ final class SamplingRates {
         rate > 1
             && empty.stream()
                 .anyMatch(
-                    scope -> grounds.stream().allMatch(each -> mayOverride(scope, each.scope)));
+                    scope -> sure.stream().noneMatch(each -> each.scope.overridesEmpty(scope)));
     return new Finding(agree ? rate : UNUSABLE_RATE, grounds, !sure.isEmpty(), mayBeUnsampled);
-  }
-
-  /** A scope that is not understood may be any part of a whole stream. */
-  private static boolean mayOverride(RateScope empty, RateScope rated) {
-    return empty.isNarrowerThan(rated) || (empty.unreadHash() != 0 && rated.names().isEmpty());
   }
 
   /** See {@link ExportStream#hasUnconfirmedRate}. */

@@ -1,16 +1,21 @@
 package org.highwater.traffic.export;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /**
- * Finds a restart of an IPFIX exporter that its headers show only as a gap: it states another boot
- * after that gap than before it. Another boot without a gap is a clock that was set.
+ * Finds a restart of an IPFIX exporter that its headers show only as a gap: after that gap it
+ * states a boot that it never has. A new boot without a gap is a clock that was set, or another
+ * line card's.
  */
 final class StatedBoots {
   /** A boot that is worked out from a clock and an uptime, each cut to seconds, varies so much. */
   private static final int JITTER_MS = 2_000;
 
-  // Of this run, whose line cards may each state their own. They are 0 before the first.
-  private long earliestMs;
-  private long latestMs;
+  /** Chosen, not measured: more than a chassis has line cards. */
+  private static final int MAX_BOOTS = 64;
+
+  /** The most recently stated is last. They outlast a restart, which may be of one card only. */
+  private final LongArrayList bootsMs = new LongArrayList();
 
   private boolean hadGap;
 
@@ -23,17 +28,21 @@ final class StatedBoots {
     if (bootMs == 0) {
       return false;
     }
-    boolean isOther = bootMs < earliestMs - JITTER_MS || bootMs > latestMs + JITTER_MS;
-    boolean restarted = latestMs != 0 && isOther && hadGap;
-    boolean isFirst = latestMs == 0 || restarted;
-    earliestMs = isFirst ? bootMs : Math.min(earliestMs, bootMs);
-    latestMs = isFirst ? bootMs : Math.max(latestMs, bootMs);
+    int known = bootsMs.size() - 1;
+    while (known >= 0 && Math.abs(bootsMs.getLong(known) - bootMs) > JITTER_MS) {
+      known--;
+    }
+    boolean restarted = hadGap && known < 0 && !bootsMs.isEmpty();
+    if (known >= 0 || bootsMs.size() == MAX_BOOTS) {
+      bootsMs.removeLong(Math.max(known, 0));
+    }
+    bootsMs.add(bootMs);
     hadGap = false;
     return restarted;
   }
 
   /** The headers have shown a restart. */
   void forget() {
-    latestMs = 0;
+    bootsMs.clear();
   }
 }

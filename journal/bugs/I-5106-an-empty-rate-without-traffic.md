@@ -1,0 +1,19 @@
+# I-5106. A rate of 0 that no traffic has keeps its router `missing`
+
+**Open.** `eb42b7bc` counted these routers.
+
+## How it showed
+
+Found by a model that tested the fixes and had not written them, on real processes. Each was seen once: a port said 0 for 10 s and never again; an idle port said 0, and a few records had the unknown input 0; an unused sampler said 0, and records named none.
+
+## Cause
+
+Since [I-4607](I-4607-a-port-without-a-sampler.md), a record that an empty rate may cover is not scaled on a guess, and an empty rate never lapses.
+
+## Fix
+
+None. A router with unsampled traffic can send the same bytes in all three: its port's options are rare, or its records omit their port or sampler. The earlier fix stays, since without it such traffic is counted a thousandfold in `ok` answers. `all_monitors_sample` ends all three, and the switch's problem names it.
+
+## Test
+
+In `RouterSamplersTest`, `anEmptyRateThatIsNoLongerStatedCostsNothing` is marked as expected to fail. `theOperatorsWordEndsTheDoubtOfAnEmptyRate` has the remedy for all three.
