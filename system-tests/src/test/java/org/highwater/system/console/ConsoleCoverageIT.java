@@ -100,7 +100,8 @@ class ConsoleCoverageIT extends ConsoleLab {
           return Response.json({ points, omitted_upper: points.map(() => 1e15) });
         };
         """);
-    SavedQuery kept = submit(KEPT);
+    // Which key is the largest of all traffic depends on the epoch, and so on the clock.
+    SavedQuery kept = submit(KEPT.replace("HAVING", "WHERE dst_ip IN " + VICTIM + " HAVING"));
     showAsPanel("destinations", kept);
     long now = Epochs.at(System.currentTimeMillis());
     for (String range : List.of("?span=180", "?from=%d&to=%d".formatted(now - 518_400, now + 99))) {
