@@ -57,6 +57,28 @@ One status would drop a switch that was only paused. If over a tenth of the flee
 Up to a round trip of 100 ms, a stall of a second or a budgeted election fits after the cutoff (`TimeBudgetTest`). Beyond that it does not, and at 300 ms no failure fits after a full uplink's last frames.
 Even at 90 ms, a leader that stalls while it commits at the cutoff is late if the election is among the slowest measured: 3,033 ms in the simulation. Both remain [K-16](bugs/K-16-time-budgets-exceeded.md).
 
+## Results
+
+[The real fleet's page](runs/real-fleet-on-one-schedule.md) has the phases, and [the run before it](runs/real-fleet-traced.md) those of the old design. The recorded rows are of `kestrel` in three sites on a quiet machine of 32 cores, with the seed 811203 and a dead switch.
+Few have the three alternating runs that we meant to make.
+
+| | 0.2.0 | aim | now | runs | what stands in the way |
+| --- | --- | --- | --- | ---: | --- |
+| real switches, calm median | 1,780 ms | 900 | 622 | 1 | |
+| real switches, a storm's median | 2,293 | 1,400 | **2,088** | 1 | about seven switches' full uplinks |
+| recorded, calm median | 875 | 500 | **873** | 1 | the merge takes 400 to 640 ms from its release, with five coordinators on one machine |
+| recorded, 1% of the switches 30 s behind | 1,017 | calm, and 100 more | 813 | 1 | |
+| recorded, 16 stalls of a second | 4 late, 7 lacking over 0.1% | none | **1 to 5 late, 2 to 8 lacking** | 4 | below |
+| real switches, a cold first epoch | 3,177, with 700 switches | 2,000, with 99.9% | 1,747, with **99.85%** | 1 | six switches |
+| a switch's own process against a packed one | 2.1 to 2.7 times | 1.3 | **1.7 to 2.1** | | [compilation](a-switch-by-itself.md) |
+
+**Stalls.** The best of the four runs was of an earlier commit, and the worst, with a wait of 7.3 s, had a busy host. So we have not shown that stalls are better than in 0.2.0 on one machine.
+The traces show two causes. A silence of 750 ms still moves the stalled coordinator's switches, which then send their reports again. And when it wakes, a provisional merge starts before it has read its sockets, and holds the processors while the rest arrive.
+
+**What each change gained by itself** was measured only in the simulation and in small runs, on its own page: [open epochs](open-epochs-on-disk.md), [a switch by itself](a-switch-by-itself.md), and the pages of the bugs. At full size they ran together. The calm gain over the traced run is mostly in the last seal, which is read at 198 ms where it was at 461.
+
+**What was not deleted.** The last resort and the provisional merge remain, as do three of the five dampers on suspicion. `aggregation` has grown by about 2,200 lines since 0.2.0, with the backlog's changes.
+
 ## Tests that changed
 
 Three tests forced the cutoff with a clock that was 1.9 s slow. Such a switch is now not awaited at all, so they use one that stands still for 1.95 s at each close, which forces every epoch's cutoff where the clock forced three.
@@ -65,3 +87,6 @@ Three tests forced the cutoff with a clock that was 1.9 s slow. Such a switch is
 
 A model that had not written the change read these. It found the three that force the cutoff as strict, and **two weaker**: that property of `TimeBudgetTest` has no successor, and the slow merge's replacement slows its tasks, where the old test held its commit for 1.5 s. A commit that slow after the cutoff is now late in every epoch, where the learned cutoff saved all but the first. Both are counted under K-16.
 It also counted 8,238 answers and revisions exactly through aimed faults on real processes, and found none wrong, but could not confirm that its starved runs had large epochs. Two of its leads are not followed up: a switch whose seal lies unread at a stalled home can expire from the awaited set (4 of 25 such epochs), and `WindowQueue` proposes a provisional merge's window at once if that follows an unanswered epoch.
+
+A second such model found four older tests of folding reports weaker in effect, since they now run without the disk that production uses. `LargeEpochsTest` runs 16 seeds of faults, where it ran 24.
+No second reader has seen the replaced tests of suspicion, the chunk pool, saved reports, refused changes and departed labels, nor `ConsoleCoverageIT`, whose panel had depended on which key the clock made the largest.

@@ -1,6 +1,6 @@
 # K-2021. With an aggregator away, a second failure could lose a report that a revision needed
 
-**Fixed.** In a large fleet, that revision was then `degraded` inside its envelope, and took 30 s where 10 are promised. No answer was wrong.
+**Open again for costly epochs,** whose first answers [do not wait for copies](#the-wait-has-since-left-the-first-answers-path). In a large fleet, that revision was then `degraded` inside its envelope, and took 30 s where 10 are promised. No answer was wrong.
 
 ## How it showed
 

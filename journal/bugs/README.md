@@ -793,7 +793,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [M-1801](M-1801-a-returning-node-merges-without-a-switch.md). A coordinator that has just returned merges without a healthy switch
 - [SC-1](SC-1-twenty-thousand-switches-are-late-at-a-sites-loss.md). 20,000 switches are late at a site's loss
 - [SC-2](SC-2-a-hundred-thousand-switches-miss-the-deadline.md). 100,000 switches miss the deadline
-- [K-2021](K-2021-large-epochs-do-not-wait-for-copies.md). With an aggregator away, a second failure could lose a report that a revision needed
+- [K-2021](K-2021-large-epochs-do-not-wait-for-copies.md). With an aggregator away, a second failure could lose a report that a revision needed (open for costly epochs)
 - [K-3051](K-3051-the-campaign-checked-no-window.md). The campaign's run of windows checked nothing
 - [K-3055](K-3055-the-readme-hid-open-bugs.md), [K-3056](K-3056-the-guarantees-claimed-too-much.md), [K-3057](K-3057-figures-of-an-earlier-commit.md). The README and the guarantees hid open bugs
 
@@ -837,6 +837,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-4403](R-4403-restarted-duplicates-are-counted.md). Two processes of one switch restarted in an outage, and one's half of the traffic counted as the whole
 - [R-4404](R-4404-an-old-leader-finishes-owed-epochs.md). In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home
 - [K-3031](K-3031-a-slow-merge-moves-the-cutoff.md). After a slow large merge, the cutoff came early for a minute
+- [V-5201](V-5201-a-query-begun-after-a-power-cut.md). A query that began just after all coordinators restarted lacked connected switches for good (open)
 - [V-3006](V-3006-one-slow-machine-delays-every-answer.md). One slow machine added about 700 ms to every wait
 - [S-4901](S-4901-a-slow-participant-holds-up-the-merge.md). A participant with slow workers cost a first answer most of its switches
 - [S-4902](S-4902-a-return-restarts-a-resend.md). A switch that moved back to its home sent a late epoch again from its start

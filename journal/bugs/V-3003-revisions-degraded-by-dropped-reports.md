@@ -17,6 +17,7 @@ An evicted epoch's contributors were never asked for their reports again, so a l
 [With real switches](../runs/real-fleet-traced.md#a-sites-cut), a site's cut still degraded six epochs: the crowded pools had made no copies, and the extension did not wait for the contributors that were cut off. [Open epochs now wait on the disk](../open-epochs-on-disk.md), which leaves room for their copies, and an extension without a deadline waits for a silent contributor for as long as its claim lasts, up to two minutes.
 
 An extension is still made if a report is on no disk within reach, and either the late report came within 30 s, or the contributor takes over two minutes to bring its own. That takes disks that are too slow or too small, or a holder that fails before its copies are made.
+[In the next real run](../runs/real-fleet-on-one-schedule.md#reports-and-revisions), on small disks, seven of 56,706 answers went from `ok` to `degraded`.
 
 ## Test
 

@@ -7,3 +7,4 @@ After a power cut of 4 s, answers took 32 s, and six epochs had 0 to 70% of the 
 The cause is not traced, and no fix was aimed at it. After [the changes to backlogs](../owed-reports.md), [a recorded run](../runs/an-unhealthy-kestrel.md) on a busy machine was no better: all 17 first answers after the restart lacked over 500 switches. It has no marked test.
 
 One cause has since been removed, by reading. A start read up to 2 GB of saved reports into the heap, and its report thread then copied them to the pool, which took 5.7 s for each 960 MB ([K-11](K-11-late-reports-miss-their-revision.md#cost)). It now [reads only their heads](../open-epochs-on-disk.md#the-design), and the fleet need not send the open epochs again. That is not all of it: with 300 recorded switches and three coordinators on four shared cores, the first nine current epochs after a restart still lacked over 100 switches.
+[4,000 real switches](../runs/real-fleet-on-one-schedule.md#waits) then waited 25 s, and five epochs had under 40% of them.

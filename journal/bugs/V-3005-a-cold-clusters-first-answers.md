@@ -1,6 +1,6 @@
 # V-3005. A cold cluster's first answers have a fifth of the switches, and one is late
 
-**Open until a run at full size shows otherwise.** Found by a model that ran 4,000 real switches and had not written the code.
+**Open, and partly fixed.** Found by a model that ran 4,000 real switches and had not written the code.
 
 The first epoch with the mix took 3,177 ms, and had 700 switches ([the run](../runs/real-fleet-of-0.2.0.md)). With a process for each switch it had 122.
 
@@ -8,3 +8,5 @@ Two of its causes were processor time. A switch in its own process interpreted m
 A switch now has the quick compiler too, and a large fleet's coordinators touch two epochs' memory beforehand. [The measurements](../a-switch-by-itself.md) include the costs: 25 MB at each switch, and up to 2 MB for each switch at its aggregator.
 
 `ChunkPoolTest.anUnusedPoolGrowsToWhatIsExpectedButNotBeyondAQuarterOfItsLimit` covers the reserve. The compilers' options have no test, since tests do not assert on speed. A first epoch still takes 615 to 755 ms of a core, so 100 switch processes on eight cores fall behind in it.
+
+[With 4,000 real switches](../runs/real-fleet-on-one-schedule.md#waits) the first epoch then took 1,747 ms, and had 3,992. With all five coordinators and a recorded fleet on one machine it still takes about 2.9 s, and lacks 100 to 550.

@@ -215,6 +215,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 - [4,000 real switches](real-fleet-of-0.2.0.md)
 - [Where 4,000 real switches' answers wait](real-fleet-traced.md)
+- [4,000 real switches on one schedule](real-fleet-on-one-schedule.md)
 - [The promises under faults](testing-0.2.0-promises-under-faults.md)
 - [The clients and connectors](testing-0.2.0-clients-and-connectors.md)
 - [The operator's tools](testing-0.2.0-operators-tools.md)
