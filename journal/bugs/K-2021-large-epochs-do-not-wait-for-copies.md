@@ -46,3 +46,4 @@ The first version waited for a second holder of every report. With one of three 
 `PartialAnswersTest.firstAnswersOfACostlyEpochDoNotWaitForItsCopies` and `anAbsentSwitchDoesNotDelayALightEpochsFirstAnswers` fail with the old wait.
 
 `LostReportsTest.soDoThoseOfALargeEpochWhileAnAggregatorIsAway` fails without the fix. It replaces a case of `LargeEpochTest`, which demanded that they do not wait.
+`aCostlyEpochsRevisionsStayOkThoughOneHolderDies`, in the same class, is marked. It shows the gap that is open: its revision is `degraded`.

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Switch 0 is late, and switch 1 dies with its holders, under queries of every kind. */
 @Tag("slow")
@@ -107,6 +108,24 @@ class LostReportsTest {
 
     assertThat(cluster.coordinators).hasSize(5);
     assertThatEveryAnswerIsWholeAndOk();
+  }
+
+  /** Each of the three coordinators takes in 8 MB an epoch. */
+  @Test
+  @ExpectedToFail(
+      value = "K-2021: a costly epoch's first answers do not wait for its copies",
+      withExceptions = AssertionError.class)
+  void aCostlyEpochsRevisionsStayOkThoughOneHolderDies() {
+    start(Scenario.FULL_LINKS, UnaryOperator.identity(), 4);
+    delayCopies(700);
+    awaitTheFirstAnswers();
+    killSwitch1AndItsHome();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 60_000);
+
+    assertThat(lastRevisions())
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingInLastEpoch().isEmpty())
+        .allMatch(answer -> answer.status() == Answer.Status.OK);
   }
 
   private void delayCopies(int delayMs) {
