@@ -66,14 +66,20 @@ Few have the three alternating runs that we meant to make.
 | --- | --- | --- | --- | ---: | --- |
 | real switches, calm median | 1,780 ms | 900 | 622 | 1 | |
 | real switches, a storm's median | 2,293 | 1,400 | **2,088** | 1 | about seven switches' full uplinks |
-| recorded, calm median | 875 | 500 | **873** | 1 | the merge takes 400 to 640 ms from its release, with five coordinators on one machine |
+| recorded, calm median | 858, 760, 762 | 500 | **839, 867, 881** | 3 | the merge takes 400 to 640 ms from its release, with five coordinators on one machine |
+| recorded, calm slowest | 2,299, 1,414, 1,074 | | 1,142, 1,157, 1,233 | 3 | |
+| recorded, a site's loss and return | 2,361 to 3,069 | 1,500 | **not measured** | 0 | our time limit ended the runs. Real switches had 1,133 for the loss and **3,067** for the return |
+| recorded, a cold first epoch | 2,751 to 2,947, lacking up to 60 | 2,000, with 99.9% | **2,682 to 2,724, lacking 48 to 526** | 3 | [compilation](a-switch-by-itself.md) is the likely cause |
 | recorded, 1% of the switches 30 s behind | 1,017 | calm, and 100 more | 813 | 1 | |
 | recorded, 16 stalls of a second | 4 late, 7 lacking over 0.1% | none | **1 to 5 late, 2 to 8 lacking** | 4 | below |
 | real switches, a cold first epoch | 3,177, with 700 switches | 2,000, with 99.9% | 1,747, with **99.85%** | 1 | six switches |
 | a switch's own process against a packed one | 2.1 to 2.7 times | 1.3 | **1.7 to 2.1** | | [compilation](a-switch-by-itself.md) |
 
+**On one machine the calm wait has not fallen, and may have risen.** The coordinators also use about a quarter more processor time: 41 to 43 s an epoch, against 32 to 37. Only the new code had a switch that lagged by a minute, since 0.2.0's lab cannot play one, and that costs a revision of every epoch. How much of the difference it explains was not measured.
+
 **Stalls.** The best of the four runs was of an earlier commit, and the worst, with a wait of 7.3 s, had a busy host. So we have not shown that stalls are better than in 0.2.0 on one machine.
 The traces show two causes. A silence of 750 ms still moves the stalled coordinator's switches, which then send their reports again. And when it wakes, a provisional merge starts before it has read its sockets, and holds the processors while the rest arrive.
+In 13 of the 17 epochs that lacked switches, the last merge began at about 2,420 ms, usually just after a fuller one had been withdrawn because switches had moved, at times only four to six. That withdrawal is the next thing to remove.
 
 **What each change gained by itself** was measured only in the simulation and in small runs, on its own page: [open epochs](open-epochs-on-disk.md), [a switch by itself](a-switch-by-itself.md), and the pages of the bugs. At full size they ran together. The calm gain over the traced run is mostly in the last seal, which is read at 198 ms where it was at 461.
 

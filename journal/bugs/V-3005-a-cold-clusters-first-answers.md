@@ -9,4 +9,4 @@ A switch now has the quick compiler too, and a large fleet's coordinators touch 
 
 `ChunkPoolTest.anUnusedPoolGrowsToWhatIsExpectedButNotBeyondAQuarterOfItsLimit` covers the reserve. The compilers' options have no test, since tests do not assert on speed. A first epoch still takes 615 to 755 ms of a core, so 100 switch processes on eight cores fall behind in it.
 
-[With 4,000 real switches](../runs/real-fleet-on-one-schedule.md#waits) the first epoch then took 1,747 ms, and had 3,992. With all five coordinators and a recorded fleet on one machine it still takes about 2.9 s, and lacks 100 to 550.
+[With 4,000 real switches](../runs/real-fleet-on-one-schedule.md#waits) the first epoch then took 1,747 ms, and had 3,992. With all five coordinators and a recorded fleet on one machine it still takes 2.7 s, and lacked 48, 98 and 526 in three runs, where 0.2.0 lacked at most 60.
