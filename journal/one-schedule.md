@@ -81,6 +81,16 @@ Few have the three alternating runs that we meant to make.
 The traces show two causes. A silence of 750 ms still moves the stalled coordinator's switches, which then send their reports again. And when it wakes, a provisional merge starts before it has read its sockets, and holds the processors while the rest arrive.
 In 13 of the 17 epochs that lacked switches, the last merge began at about 2,420 ms, usually just after a fuller one had been withdrawn because switches had moved, at times only four to six. That withdrawal is the next thing to remove.
 
+**A storm with two of five killed,** in one site and with a dead switch, ran twice on each release, alternately: `lab bench storm-up --profile kestrel --seed 811203 --recorded --coordinators 5 --dead 3999 --fault kill-two --oracle-seconds 0 --warm-up 4`.
+All four passed with 497 queries, 99.24% `ok`, at least 99.9% of the switches, and no answer late, missing or found wrong. None was counted exactly. The new code's first run had the busiest host, and one epoch's revisions fewer, which we did not trace.
+
+| | 0.2.0 | `e9e32387` |
+| --- | --- | --- |
+| median wait, ms | 921, 952 | 1,158, 964 |
+| slowest read | 2,213, 2,208 | 2,616, 2,121 |
+| coordinators' processor time an epoch, s | 54.5, 53.3 | 65.4, 58.8 |
+| disk at each, MB | 915, 893 | 1,870, 2,499 |
+
 **What each change gained by itself** was measured only in the simulation and in small runs, on its own page: [open epochs](open-epochs-on-disk.md), [a switch by itself](a-switch-by-itself.md), and the pages of the bugs. At full size they ran together. The calm gain over the traced run is mostly in the last seal, which is read at 198 ms where it was at 461.
 
 **What was not deleted.** The last resort and the provisional merge remain, as do three of the five dampers on suspicion. `aggregation` has grown by about 2,200 lines since 0.2.0, with the backlog's changes.

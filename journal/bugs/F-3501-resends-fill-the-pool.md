@@ -1,6 +1,6 @@
 # F-3501. Resent epochs filled the pool, and current answers lacked healthy switches
 
-**Fixed.** Found by a model that tested the limits of memory and backlog and had not written it, on real processes.
+**Open again on busy cores.** Found by a model that tested the limits of memory and backlog and had not written it, on real processes.
 
 ## How it showed
 
@@ -17,3 +17,5 @@ A late frame is sent only if its home asks for it, and opens no epoch otherwise.
 ## Test
 
 `ReportStoreTest.aFrameOfAPastEpochThatNobodyAskedForDoesNotOpenIt`, `itEvictsAllThatThePresentIsShortOfAtOnceButAPulledEpochOnlyForTheLastEighth`, and `SendBufferTest.aLateReportWaitsUntilItIsAskedForAndIsOwedMeanwhile`. The simulation did not show the collapse, even before the fix; the tester's case on real processes did. After the fix it passed twice, and failed once on a machine whose cores were all busy (load 98), without the pool filling.
+
+At `e9e32387` it failed again, on four cores that other cases shared and that were 99% busy. From 35 s after the restart, four of eight first answers lacked 105 to 120 healthy switches. Only 2,454 frames were sent again, but one coordinator found no room 3,300 times and abandoned 11 merges. The cause is not traced, and it has no marked test.

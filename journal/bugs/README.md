@@ -810,7 +810,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 
 ## Backlogs, found at `eb42b7bc` and since
 
-- [F-3501](F-3501-resends-fill-the-pool.md). Resent epochs filled the pool, and current answers lacked healthy switches
+- [F-3501](F-3501-resends-fill-the-pool.md). Resent epochs filled the pool, and current answers lacked healthy switches (open on busy cores)
 - [F-3502](F-3502-cut-beside-a-dead-switch.md). One cut of 27 s lost a busy switch's epochs while another switch was dead
 - [F-3503](F-3503-full-disk-loses-reports.md). A full disk at the coordinators lost reports
 - [F-3504](F-3504-long-outage-loses-reports.md). An outage of three minutes lost most of its reports
