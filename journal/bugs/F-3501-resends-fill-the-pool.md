@@ -19,3 +19,4 @@ A late frame is sent only if its home asks for it, and opens no epoch otherwise.
 `ReportStoreTest.aFrameOfAPastEpochThatNobodyAskedForDoesNotOpenIt`, `itEvictsAllThatThePresentIsShortOfAtOnceButAPulledEpochOnlyForTheLastEighth`, and `SendBufferTest.aLateReportWaitsUntilItIsAskedForAndIsOwedMeanwhile`. The simulation did not show the collapse, even before the fix; the tester's case on real processes did. After the fix it passed twice, and failed once on a machine whose cores were all busy (load 98), without the pool filling.
 
 At `e9e32387` it failed again, on four cores that other cases shared and that were 99% busy. From 35 s after the restart, four of eight first answers lacked 105 to 120 healthy switches. Only 2,454 frames were sent again, but one coordinator found no room 3,300 times and abandoned 11 merges. The cause is not traced, and it has no marked test.
+It then passed three times of three on cores of its own, twice on four and once on eight.
