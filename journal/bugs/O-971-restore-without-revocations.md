@@ -17,7 +17,7 @@ Two other ways were weighed. Coordinators could keep a copy of the list outside 
 
 ## What remains
 
-A forced start and a restore through the API demand no list. The first has its own disk's, and the second goes into a running cluster, which has the list of each switch that has connected.
+A forced start and a restore through the API demanded no list, until [K-3005](K-3005-a-forced-start-revived-certificates.md).
 
 ## Test
 

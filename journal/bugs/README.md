@@ -2,6 +2,17 @@
 
 Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../README.md#known-issues) list those that are still open.
 
+## Access and certificates
+
+- [K-3005](K-3005-a-forced-start-revived-certificates.md). A forced start, or a restore through the API, revived revoked certificates
+- [U-3009](U-3009-rotation-left-the-stolen-key.md). `cert rotate` left the stolen key in the folder that gets deployed
+- [K-3024](K-3024-a-revoked-token-read-behind-a-cut.md). A revoked token read at a coordinator that was cut off
+- [O-3604](O-3604-drain-with-nowhere-to-go.md). `members drain` succeeded with nowhere for the switches to go
+- [O-3606](O-3606-revocations-slowed-a-collectors-start.md). Revocations made a collector's start take minutes
+- [X-4005](X-4005-login-ignored-slow-down.md). `login` failed when a provider said `slow_down` with status 429
+- [X-4009](X-4009-the-device-flow-had-no-pkce.md). The device flow sent no PKCE challenge
+- [X-4008](X-4008-an-alert-missed-the-first-refusals.md). `HighwaterSwitchRefused` missed each reason's first burst
+
 ## Saved data, lists and series
 
 - [PF-3001](PF-3001-a-plan-made-in-two-ways.md). A window by labels' limits lacked a label that was far above its limit

@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,6 +65,7 @@ public final class SwitchHost implements AutoCloseable {
   private final CompletableFuture<Throwable> allStopped = new CompletableFuture<>();
   private final Map<Integer, Hosted> running = new ConcurrentHashMap<>();
   private final Map<Path, ReceiptFile> receiptFiles = new ConcurrentHashMap<>();
+  private final Map<Path, KnownRevocations.Shared> revocations = new HashMap<>();
   private final Executor receiptWriter = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
   /** One thread, and the turns of its switches. */
@@ -99,6 +101,17 @@ public final class SwitchHost implements AutoCloseable {
     }
   }
 
+  private KnownRevocations.Shared revocationsBy(Path authority) throws IOException {
+    synchronized (revocations) {
+      KnownRevocations.Shared shared = revocations.get(authority);
+      if (shared == null) {
+        shared = new KnownRevocations.Shared(RevocationSignatures.verifier(authority));
+        revocations.put(authority, shared);
+      }
+      return shared;
+    }
+  }
+
   /** One switch, with its sockets and its timers. */
   private final class Hosted implements PollQueue.Polled {
     private final int id;
@@ -106,6 +119,7 @@ public final class SwitchHost implements AutoCloseable {
     private final EventLoop thread;
     private final TlsDialer dialer;
     private final Switch node;
+    private final KnownRevocations known;
     private boolean stopped;
 
     Hosted(SwitchSettings settings) throws IOException {
@@ -124,11 +138,12 @@ public final class SwitchHost implements AutoCloseable {
               compiler,
               clock,
               new SplittableRandom(secrets.nextLong()));
-      node.keepRevocationsIn(
+      known =
           new KnownRevocations(
               settings.revocationsFile(),
-              RevocationSignatures.verifier(settings.credentials().authority()),
-              settings.revokedSerials()));
+              revocationsBy(settings.credentials().authority()),
+              settings.revokedSerials());
+      node.keepRevocationsIn(known);
       node.keepReceiptsIn(
           receiptFiles.computeIfAbsent(
               settings.revocationsFile().resolveSibling("switches.receipt"),
@@ -185,6 +200,7 @@ public final class SwitchHost implements AutoCloseable {
       if (!stopped) {
         stopped = true;
         node.close();
+        known.detach();
         running.remove(id, this);
       }
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.highwater.core.revocation.Revocation;
@@ -68,8 +69,29 @@ class KnownRevocationsTest {
     Path file = Files.createFile(directory.resolve("no-folder")).resolve("revoked");
 
     assertThatIOException()
-        .isThrownBy(() -> new KnownRevocations(file, any -> true, List.of()))
+        .isThrownBy(
+            () -> new KnownRevocations(file, new KnownRevocations.Shared(any -> true), List.of()))
         .withMessageContaining("STATE_DIRECTORY");
+  }
+
+  @Test
+  void aCollectorChecksEachSignatureOnceAndEveryRouterKeepsThemAll() throws IOException {
+    List<Revocation> checked = new ArrayList<>();
+    KnownRevocations.Shared shared = new KnownRevocations.Shared(checked::add);
+    List<String> texts = List.of(signed(A).line(), signed(A).line(), signed(C).line(), "");
+    List<KnownRevocations> routers = new ArrayList<>();
+    for (String text : texts) {
+      Path file = Files.writeString(directory.resolve("router-" + routers.size()), text);
+      routers.add(new KnownRevocations(file, shared, List.of()));
+    }
+    routers.forEach(one -> one.heard().learn(List.of(signed(D))));
+    routers.forEach(KnownRevocations::flush);
+
+    assertThat(checked).containsExactly(signed(A), signed(C), signed(D));
+    for (int i = 0; i < texts.size(); i++) {
+      assertThat(Files.readAllLines(directory.resolve("router-" + i)))
+          .containsExactly(signed(A).line(), signed(C).line(), signed(D).line());
+    }
   }
 
   private static Revocation signed(BigInteger serial) {
@@ -78,7 +100,9 @@ class KnownRevocationsTest {
 
   private KnownRevocations start(BigInteger... configured) throws IOException {
     return new KnownRevocations(
-        directory.resolve("revoked"), one -> one.equals(signed(one.serial())), List.of(configured));
+        directory.resolve("revoked"),
+        new KnownRevocations.Shared(one -> one.equals(signed(one.serial()))),
+        List.of(configured));
   }
 
   private static List<BigInteger> refusedBy(KnownRevocations known) {

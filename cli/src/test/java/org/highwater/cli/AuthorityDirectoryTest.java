@@ -78,6 +78,18 @@ class AuthorityDirectoryTest {
   }
 
   @Test
+  void aRestoreThatCannotFindTheRevocationsSendsNothing() throws IOException {
+    Backup empty = Backup.newBuilder().setFormat(ClusterState.BACKUP_FORMAT).build();
+    Path file = Files.writeString(pki.resolve("backup"), BackupFile.document(empty).toString());
+    Files.delete(pki.resolve("ca.key"));
+
+    assertThat(exitCodeOf("backup", "restore", file.toString())).isNotZero();
+    assertThat(bodyByMethod).isEmpty();
+
+    run("backup", "restore", file.toString(), "--dir=" + pki);
+  }
+
+  @Test
   void aRemovalIsSignedAndSaved() throws IOException {
     run("members", "remove", "hw4");
 
@@ -105,14 +117,16 @@ class AuthorityDirectoryTest {
   }
 
   private void run(String... words) throws IOException {
+    assertThat(exitCodeOf(words)).isZero();
+  }
+
+  private int exitCodeOf(String... words) throws IOException {
     List<String> arguments = new ArrayList<>(List.of(words));
     arguments.add("--token-file=" + Files.writeString(pki.resolve("token"), "secret"));
     arguments.add("--coordinator=http://127.0.0.1:" + coordinator.getAddress().getPort());
     arguments.add("--ca=" + pki.resolve(Authority.CERTIFICATE_FILE));
-    int code =
-        Highwater.commandLine()
-            .setOut(new PrintWriter(Writer.nullWriter()))
-            .execute(arguments.toArray(String[]::new));
-    assertThat(code).isZero();
+    return Highwater.commandLine()
+        .setOut(new PrintWriter(Writer.nullWriter()))
+        .execute(arguments.toArray(String[]::new));
   }
 }

@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The cluster is a stand-in, in which a drained coordinator loses a switch at every status. */
+/**
+ * The cluster is a stand-in, in which a drained coordinator loses a switch at every status, and
+ * lon1 gains one.
+ */
 @Tag("slow")
 class ChangingSitesTest {
   private static final JsonMapper JSON = new JsonMapper();
@@ -33,6 +36,7 @@ class ChangingSitesTest {
   private final Map<String, ObjectNode> members = new ConcurrentSkipListMap<>();
   private final StringWriter err = new StringWriter();
   private HttpServer server;
+  private int homeless;
 
   @BeforeEach
   void start() throws IOException {
@@ -45,6 +49,7 @@ class ChangingSitesTest {
               .put("log", name + ":8401")
               .put("voter", name.endsWith("1"))
               .put("aggregator", true)
+              .put("reachable", true)
               .put("home_to_switches", 2));
     }
     server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
@@ -61,7 +66,7 @@ class ChangingSitesTest {
   void aSiteIsDrainedUntilItHasNoSwitchAndCanResume() throws IOException {
     assertThat(members("drain", "--site", "fra")).isZero();
     assertThat(each("aggregator")).containsExactly("false", "false", "true");
-    assertThat(each("home_to_switches")).containsExactly("0", "0", "2");
+    assertThat(each("home_to_switches")).containsExactly("0", "0", "6");
     assertThat(each("voter")).containsExactly("true", "false", "true");
 
     assertThat(members("resume", "fra2")).isZero();
@@ -76,6 +81,22 @@ class ChangingSitesTest {
 
     assertThat(err.toString())
         .contains("no aggregator would be left", "no site nyc, only fra, lon");
+    assertThat(each("aggregator")).containsOnly("true");
+  }
+
+  @Test
+  void theLastAggregatorThatCanBeReachedIsNotDrainedOrRemoved() throws IOException {
+    members.get("fra1").put("reachable", false);
+    members.get("lon1").put("reachable", false);
+
+    assertThat(members("drain", "fra2")).isEqualTo(ExitCodes.ATTENTION);
+    assertThat(members("remove", "fra2")).isEqualTo(ExitCodes.ATTENTION);
+    assertThat(
+            members(
+                "add fra2 --log=a:1 --peer=a:2 --switches=a:3 --api=b --no-aggregator".split(" ")))
+        .isEqualTo(ExitCodes.ATTENTION);
+
+    assertThat(err.toString()).contains("only fra1, lon1 would be left");
     assertThat(each("aggregator")).containsOnly("true");
   }
 
@@ -112,12 +133,16 @@ class ChangingSitesTest {
           .computeIfAbsent(name, _ -> JSON.createObjectNode().put("name", name))
           .setAll((ObjectNode) JSON.readTree(exchange.getRequestBody()));
     } else {
-      members.values().stream()
-          .filter(one -> !one.path("aggregator").asBoolean())
-          .forEach(
-              one ->
-                  one.put(
-                      "home_to_switches", Math.max(0, one.path("home_to_switches").asInt() - 1)));
+      if (homeless > 0) {
+        homeless--;
+        addSwitches(members.get("lon1"), 1);
+      }
+      for (ObjectNode one : members.values()) {
+        if (!one.path("aggregator").asBoolean() && one.path("home_to_switches").asInt() > 0) {
+          addSwitches(one, -1);
+          homeless++;
+        }
+      }
     }
     ObjectNode status = JSON.createObjectNode().put("ready", true);
     status.putArray("coordinators").addAll(members.values());
@@ -125,6 +150,10 @@ class ChangingSitesTest {
     exchange.sendResponseHeaders(200, body.length);
     exchange.getResponseBody().write(body);
     exchange.close();
+  }
+
+  private static void addSwitches(ObjectNode member, int count) {
+    member.put("home_to_switches", member.path("home_to_switches").asInt() + count);
   }
 
   private int members(String... words) throws IOException {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine.ExitCode;
 
 /** What {@code setup} says of arguments from which no cluster could start. */
@@ -40,9 +39,6 @@ class SetupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "U-3009: cert rotate does not update the machine's folder",
-      withExceptions = AssertionError.class)
   void aRotatedKeyReachesTheFolderThatGetsDeployed() throws IOException {
     Path pki = root.resolve("pki");
     setUp(pki, "hw1");
@@ -53,6 +49,8 @@ class SetupTest {
         .execute("cert", "rotate", "--dir", pki.toString(), pki.resolve("hw1.pem").toString());
 
     assertThat(Files.readString(key).equals(stolen)).as("whether it has the stolen key").isFalse();
+    assertThat(key).hasSameBinaryContentAs(pki.resolve("hw1.key"));
+    assertThat(key.resolveSibling("hw1.pem")).hasSameBinaryContentAs(pki.resolve("hw1.pem"));
   }
 
   private int setUp(Path directory, String machine) {

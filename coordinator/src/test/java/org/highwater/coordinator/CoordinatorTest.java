@@ -160,6 +160,11 @@ class CoordinatorTest {
           .isThrownBy(() -> empty.restore(absent, Optional.empty(), hash))
           .withMessageContainingAll("ca.revoked", "--dir");
 
+      assertThatIOException()
+          .as("a forced start")
+          .isThrownBy(() -> empty.recover(Optional.empty(), hash))
+          .withMessageContainingAll("ca.revoked", "--dir");
+
       // With the option or with a copy of the list, it goes on to read the backup.
       assertThatIOException()
           .isThrownBy(() -> empty.restore(absent, Optional.of(directory), hash))

@@ -210,8 +210,7 @@ public final class Authority {
       throw new IOException(certificateFile + ": issued by another authority");
     }
     Path into = requireNonNull(certificateFile.toAbsolutePath().getParent());
-    String kept = old.identity().name() + "-" + old.identity().serial().toString(16) + ".old";
-    DurableFiles.write(into.resolve(kept), Files.readAllBytes(certificateFile));
+    DurableFiles.write(into.resolve(keptName(old.identity())), Files.readAllBytes(certificateFile));
     return switch (old.identity().role()) {
       case SWITCH ->
           issueSwitch(
@@ -221,6 +220,11 @@ public final class Authority {
               into);
       case COORDINATOR -> issueCoordinator(old.identity().name(), old.hosts(), into);
     };
+  }
+
+  /** The name of the file in which {@link #rotate} keeps that certificate. */
+  public static String keptName(Identity old) {
+    return old.name() + "-" + old.serial().toString(16) + ".old";
   }
 
   /** Whether less than a third of the certificate's life is left. */

@@ -28,6 +28,15 @@ public final class RevocationList {
     return Files.exists(file) || Authority.isIn(file.resolveSibling(""));
   }
 
+  /** For whatever makes a cluster from a disk or a backup, which may lack the last revocations. */
+  public void requireAtHand() throws IOException {
+    if (!isAtHand()) {
+      throw new IOException(
+          "this needs the authority's ca.revoked, or certificates that were revoked lately would be valid again."
+              + " Give --dir with a copy of ca.pem and ca.revoked. If the authority has no such file, ca.pem alone will do");
+    }
+  }
+
   /** There are none if the file does not exist. */
   public List<Revocation> read() throws IOException {
     List<String> damaged = new ArrayList<>();

@@ -12,8 +12,10 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -78,7 +80,6 @@ public final class Ingest implements Connection.Listener {
   private static final int SLICE = 384;
 
   private static final int DROP_SILENT_MS = 20_000;
-  private static final String NOT_ENROLLED = "not_enrolled";
 
   /** A switch sends on until half of its window is unacknowledged. This is that, less headers. */
   private static final int ACKNOWLEDGE_BYTES = Budgets.UNACKNOWLEDGED_BYTES * 15 / 32;
@@ -107,7 +108,7 @@ public final class Ingest implements Connection.Listener {
   private final DownstreamSchedule schedule;
   private final DownstreamSender downstream;
   private final CreditScheduler credits;
-  private final MeterRegistry metrics;
+  private final Map<Refusal, Counter> refusals = new EnumMap<>(Refusal.class);
   private final Counter receivedBytes;
   private final Counter duplicates;
   private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
@@ -176,7 +177,9 @@ public final class Ingest implements Connection.Listener {
             schedule);
     credits =
         new CreditScheduler(mesh.link(), to -> downstream.acknowledge(to, clock.monotonicMs()));
-    this.metrics = metrics;
+    for (Refusal reason : Refusal.values()) {
+      refusals.put(reason, reason.counterIn(metrics));
+    }
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
             .description("Received from switches")
@@ -382,7 +385,7 @@ public final class Ingest implements Connection.Listener {
         laterReceipts.suspect(session.device, lacked.get());
         table.ignoreUntilUpdated(session);
       } else if (lacked.isPresent()) {
-        refusals(metrics, "old_log").increment();
+        count(Refusal.OLD_LOG);
         session.connection.close();
         closed(session.connection);
       }
@@ -539,33 +542,33 @@ public final class Ingest implements Connection.Listener {
 
   private boolean refuse(Connection connection, Identity identity) {
     boolean isOutdated = connection.wireVersion() < mesh.greeting().getWireVersion();
-    String reason = isOutdated ? "outdated" : reasonToRefuse(identity);
+    Refusal reason = isOutdated ? Refusal.OUTDATED : reasonToRefuse(identity);
     if (reason != null) {
-      refusals(metrics, reason).increment();
-      connection.refuse(reason);
+      count(reason);
+      connection.refuse(reason.label());
     }
     return reason != null;
   }
 
-  private @Nullable String reasonToRefuse(Identity identity) {
+  private @Nullable Refusal reasonToRefuse(Identity identity) {
     if (identity.role() != Identity.Role.SWITCH) {
-      return "not_a_switch";
+      return Refusal.NOT_A_SWITCH;
     } else if (catalog.revokedSerials().contains(identity.serial())) {
-      return "revoked";
+      return Refusal.REVOKED;
     } else if (catalog != Catalog.EMPTY && !catalog.enrolled().contains(identity.switchId())) {
-      return NOT_ENROLLED;
+      return Refusal.NOT_ENROLLED;
     }
     return null;
   }
 
   private boolean isUnenrolled(Identity identity) {
-    return NOT_ENROLLED.equals(reasonToRefuse(identity));
+    return reasonToRefuse(identity) == Refusal.NOT_ENROLLED;
   }
 
   /** An old log may not know a switch that was enrolled later, so it reads the receipts first. */
   private void turnAway(SwitchSession session, byte[] firstMessage) {
     if (!Messages.isFrame(firstMessage)) {
-      takeReceipts(session, Messages.parseControl(firstMessage, Upstream.parser()).getStatus());
+      takeReceipts(session, Messages.parseUpstream(firstMessage).getStatus());
     }
     refuse(session.connection, session.identity);
     closed(session.connection);
@@ -601,10 +604,10 @@ public final class Ingest implements Connection.Listener {
       if (whole != null && Messages.isFrame(whole)) {
         takeFrame(session, whole);
       } else if (whole != null) {
-        takeControl(session, Messages.parseControl(whole, Upstream.parser()));
+        takeControl(session, Messages.parseUpstream(whole));
       }
     } catch (BadFrameException e) {
-      refusals(metrics, "bad_frame").increment();
+      count(Refusal.BAD_FRAME);
       throw e;
     }
     if (sessions.containsKey(connection)) {
@@ -644,7 +647,7 @@ public final class Ingest implements Connection.Listener {
       store.add(session.device, incarnation, session.identity.serial().longValue(), frame, true);
     } else if (!unjudged.add(session.identity, incarnation, head, frame)) {
       // Acknowledgements count frames, so none may follow one that was not kept.
-      refusals(metrics, "no_room").increment();
+      count(Refusal.NO_ROOM);
       session.connection.close();
       closed(session.connection);
       return;
@@ -884,10 +887,31 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private static Counter refusals(MeterRegistry metrics, String reason) {
-    return Counter.builder("highwater.switches.refused")
-        .description("Connections of switches that were closed, by reason")
-        .tag("reason", reason)
-        .register(metrics);
+  private void count(Refusal reason) {
+    requireNonNull(refusals.get(reason)).increment();
+  }
+
+  /**
+   * Why a switch's connection was closed. Prometheus sees a rise only in a counter that had a 0.
+   */
+  private enum Refusal {
+    OUTDATED,
+    NOT_A_SWITCH,
+    REVOKED,
+    NOT_ENROLLED,
+    OLD_LOG,
+    BAD_FRAME,
+    NO_ROOM;
+
+    String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    Counter counterIn(MeterRegistry metrics) {
+      return Counter.builder("highwater.switches.refused")
+          .description("Connections of switches that were closed, by reason")
+          .tag("reason", label())
+          .register(metrics);
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.highwater.aggregation.report;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -50,6 +51,25 @@ class HostileSwitchTest {
     cluster.hostile.receive(new byte[] {Messages.FRAME, 1});
     cluster.finish();
     assertThat(cluster.hostile.closed).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, false", "90, false", "98, true", "99, true"})
+  void anUnknownFieldTooDeepToBePassedOnClosesOnlyItsOwnConnection(int depth, boolean isRefused)
+      throws IOException {
+    ByteSink stats =
+        new ByteSink().oneByte(StatsMessage.EPOCH_FIELD_NUMBER << 3).varint(FuzzTargets.EPOCH - 1);
+    for (int type : List.of(WireFormat.WIRETYPE_START_GROUP, WireFormat.WIRETYPE_END_GROUP)) {
+      for (int level = 0; level < depth; level++) {
+        stats.varint(2_000 << 3 | type);
+      }
+    }
+    cluster.hostile.receive(
+        Messages.control(
+            Upstream.newBuilder().setStats(StatsMessage.parseFrom(stats.toArray())).build()));
+    cluster.finish();
+    assertThat(cluster.hostile.closed).isEqualTo(isRefused);
+    assertThat(cluster.nodes.get("b").fleet().recentStats()).hasSize(isRefused ? 0 : 1);
   }
 
   @Test

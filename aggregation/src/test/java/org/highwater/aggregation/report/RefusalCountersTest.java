@@ -10,14 +10,10 @@ import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Prometheus sees no increase in a series that begins above 0. */
 class RefusalCountersTest {
   @Test
-  @ExpectedToFail(
-      value = "X-4008: a reason's counter is made by its first refusal",
-      withExceptions = AssertionError.class)
   void theyExistBeforeAnySwitchIsRefused() {
     ReportNode.Environment on =
         new ReportNode.Environment(

@@ -119,7 +119,11 @@ public final class BackupCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      JsonNode backup = read(authority.directory(client, List.of()));
+      Path directory = authority.directory(client, List.of());
+      JsonNode backup = read(directory);
+      if (authority.given().isEmpty()) {
+        AuthorityOption.listIn(directory).requireAtHand();
+      }
       JsonNode reply = client.call(Request.post("/v1/restore", backup));
       output.done(
           "Restored %s, answered %s. Its tokens are suspended until 'token enable'.%s"

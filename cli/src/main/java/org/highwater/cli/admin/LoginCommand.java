@@ -3,14 +3,19 @@ package org.highwater.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.HighwaterException;
+import org.highwater.client.ProblemException;
+import org.highwater.client.Reply;
 import org.highwater.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +29,9 @@ import picocli.CommandLine.Option;
 public final class LoginCommand extends RemoteCommand {
   /** RFC 8628, section 3.5. */
   private static final Duration SLOW_DOWN_BY = Duration.ofSeconds(5);
+
+  /** In a row, beyond one for each coordinator. They take about a minute. Chosen by judgement. */
+  private static final int SPARE_FAILURES = 2;
 
   @Option(names = "--team", paramLabel = "NAME", description = "Which of your teams to act for.")
   String team;
@@ -56,9 +64,13 @@ public final class LoginCommand extends RemoteCommand {
     }
   }
 
-  /** The provider ends the wait, when the code expires or the person declines. */
+  /**
+   * The provider ends the wait, when the code expires or the person declines. Every poll reaches
+   * it, so one that fails is repeated only after a longer interval, and at the next coordinator.
+   */
   private JsonNode signOn(HighwaterClient client, Output output) throws InterruptedException {
-    JsonNode grant = client.call(Request.post("/sign-on/device", object()));
+    Reply begun = client.send(Request.post("/sign-on/device", object())).orThrow();
+    JsonNode grant = begun.json();
     output.note(
         "Open "
             + grant.path("url").asText()
@@ -68,12 +80,27 @@ public final class LoginCommand extends RemoteCommand {
     JsonNode body =
         object().put("device_code", grant.path("device_code").asText()).put("team", team);
     Duration interval = Duration.ofSeconds(Math.max(1, grant.path("interval_seconds").asLong()));
+    List<URI> coordinators = client.settings().coordinators();
+    int asked = coordinators.indexOf(begun.coordinator());
+    int failures = 0;
     while (true) {
       Thread.sleep(interval);
-      JsonNode reply = client.call(Request.post("/sign-on", body));
-      if (reply.has("token")) {
-        return reply;
-      } else if (reply.path("slow_down").asBoolean()) {
+      try {
+        JsonNode reply =
+            client.sendTo(coordinators.get(asked), Request.post("/sign-on", body)).orThrow().json();
+        if (reply.has("token")) {
+          return reply;
+        }
+        failures = 0;
+        if (reply.path("slow_down").asBoolean()) {
+          interval = interval.plus(SLOW_DOWN_BY);
+        }
+      } catch (HighwaterException e) {
+        if ((e instanceof ProblemException problem && problem.status() < 500)
+            || ++failures > coordinators.size() + SPARE_FAILURES) {
+          throw e;
+        }
+        asked = (asked + 1) % coordinators.size();
         interval = interval.plus(SLOW_DOWN_BY);
       }
     }

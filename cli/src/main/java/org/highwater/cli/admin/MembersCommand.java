@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.highwater.cli.cert.AuthorityOption;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
@@ -122,6 +124,9 @@ public final class MembersCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) {
+      if (Boolean.FALSE.equals(aggregator)) {
+        requireSuccessorOf(name, bestView(client));
+      }
       ObjectNode member =
           object()
               .put("log", log)
@@ -186,8 +191,7 @@ public final class MembersCommand {
     List<String> sites = new ArrayList<>();
 
     /** Returns the names of those that were meant. */
-    List<String> set(boolean aggregates, HighwaterClient client) {
-      List<JsonNode> all = bestView(client).path("coordinators").valueStream().toList();
+    List<String> set(boolean aggregates, List<JsonNode> all, HighwaterClient client) {
       requireKnown(names, all, "name", "coordinator");
       requireKnown(sites, all, "site", "site");
       List<JsonNode> chosen =
@@ -200,11 +204,8 @@ public final class MembersCommand {
       if (chosen.isEmpty()) {
         throw new CommandException(ExitCodes.MALFORMED, "name a coordinator, or give --site");
       }
-      if (!aggregates
-          && all.stream()
-              .allMatch(one -> chosen.contains(one) || !one.path("aggregator").asBoolean())) {
-        throw new CommandException(
-            ExitCodes.MALFORMED, "no aggregator would be left, so nothing was changed");
+      if (!aggregates) {
+        requireAggregatorBesides(namesOf(chosen), all);
       }
       for (JsonNode member : chosen) {
         if (member.path("aggregator").asBoolean() != aggregates) {
@@ -243,24 +244,25 @@ public final class MembersCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      List<String> drained = set(false, client);
+      List<JsonNode> before = membersIn(bestView(client));
+      int homed = switchesAt(before.stream().filter(MembersCommand::isReachable));
+      List<String> drained = set(false, before, client);
       Instant end = Instant.now().plus(PATIENCE);
       while (true) {
         JsonNode status = bestView(client);
-        int left =
-            status
-                .path("coordinators")
-                .valueStream()
-                .filter(one -> drained.contains(one.path("name").asText()))
-                .mapToInt(one -> one.path("home_to_switches").asInt())
-                .sum();
-        if (left == 0 && status.path("ready").asBoolean()) {
+        Predicate<JsonNode> isDrained = one -> drained.contains(one.path("name").asText());
+        List<JsonNode> all = membersIn(status);
+        int left = switchesAt(all.stream().filter(isDrained));
+        int moved =
+            switchesAt(all.stream().filter(isDrained.negate().and(MembersCommand::isReachable)));
+        if (left == 0 && moved >= homed && status.path("ready").asBoolean()) {
           output.note("No switch reports to " + String.join(", ", drained) + " any longer.");
           return print(status, output);
         }
         if (Instant.now().isAfter(end)) {
           output.note(
-              "Not all switches are known to have moved. Check that they reach the other aggregators.");
+              "%d of %d switches report to the other aggregators. Check that the rest reach them, or run 'members resume'."
+                  .formatted(moved, homed));
           print(status, output);
           return ExitCodes.ATTENTION;
         }
@@ -280,9 +282,47 @@ public final class MembersCommand {
   static final class Resume extends SetAggregating {
     @Override
     protected int run(HighwaterClient client, Output output) {
-      set(true, client);
+      set(true, membersIn(bestView(client)), client);
       return print(bestView(client), output);
     }
+  }
+
+  /** The cluster itself refuses only to lose its last aggregator, dead or alive. */
+  private static void requireAggregatorBesides(List<String> leaving, List<JsonNode> all) {
+    List<JsonNode> staying =
+        all.stream()
+            .filter(one -> one.path("aggregator").asBoolean())
+            .filter(one -> !leaving.contains(one.path("name").asText()))
+            .toList();
+    if (staying.isEmpty()) {
+      throw new CommandException(
+          ExitCodes.MALFORMED, "no aggregator would be left, so nothing was changed");
+    } else if (staying.stream().noneMatch(MembersCommand::isReachable)) {
+      throw new CommandException(
+          ExitCodes.ATTENTION,
+          "only %s would be left to take reports, and cannot be reached, so nothing was changed"
+              .formatted(String.join(", ", namesOf(staying))));
+    }
+  }
+
+  /** For a change that ends one coordinator's aggregating, if it has switches to lose. */
+  private static void requireSuccessorOf(String name, JsonNode status) {
+    List<JsonNode> all = membersIn(status);
+    if (switchesAt(all.stream().filter(one -> name.equals(one.path("name").asText()))) > 0) {
+      requireAggregatorBesides(List.of(name), all);
+    }
+  }
+
+  private static boolean isReachable(JsonNode member) {
+    return member.path("reachable").asBoolean();
+  }
+
+  private static int switchesAt(Stream<JsonNode> members) {
+    return members.mapToInt(one -> one.path("home_to_switches").asInt()).sum();
+  }
+
+  private static List<JsonNode> membersIn(JsonNode status) {
+    return status.path("coordinators").valueStream().toList();
   }
 
   private static List<String> namesOf(List<JsonNode> members) {
@@ -301,6 +341,7 @@ public final class MembersCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
+      requireSuccessorOf(name, bestView(client));
       JsonNode needed = client.call(Request.get("/v1/revocations")).path("needed_for_removal");
       Path directory = authority.directory(client, List.of());
       List<Revocation> signed =

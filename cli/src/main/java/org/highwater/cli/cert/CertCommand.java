@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.answer.DeviceSet;
@@ -14,6 +16,8 @@ import org.highwater.identity.AdminToken;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.wire.config.PemFiles;
+import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -161,7 +165,7 @@ public final class CertCommand {
   @Command(
       name = "rotate",
       description = {
-        "Replace certificates and their keys with new ones.",
+        "Replace certificates and their keys with new ones, and their copies under DIR too.",
         "An old one stays valid until it is revoked, and is kept as NAME-SERIAL.old for that."
       })
   static final class Rotate implements Callable<Integer> {
@@ -173,12 +177,37 @@ public final class CertCommand {
     @Override
     public Integer call() throws IOException {
       Authority authority = signer.load();
+      Map<String, Credentials> rotated = new HashMap<>();
       for (Path file : files) {
         NodeCertificate old = NodeCertificate.read(file);
         int rate = signer.maxSamplingRateOr(old.identity().maxSamplingRate());
-        show(authority.rotate(file, rate).certificate());
+        Credentials next = authority.rotate(file, rate);
+        rotated.put(String.valueOf(next.certificate().getFileName()), next);
+        show(next.certificate());
       }
+      replaceCopies(rotated);
       return 0;
+    }
+
+    /**
+     * The folders that get deployed have copies. One is replaced if it is of any certificate that
+     * was rotated away, so a second run finishes a first one that was cut short.
+     */
+    private void replaceCopies(Map<String, Credentials> rotated) throws IOException {
+      for (Path copy : DurableFiles.tree(signer.directory)) {
+        Credentials next = rotated.get(String.valueOf(copy.getFileName()));
+        if (next != null
+            && Files.exists(
+                next.certificate()
+                    .resolveSibling(Authority.keptName(NodeCertificate.read(copy).identity())))) {
+          Path key = copy.resolveSibling(next.key().getFileName());
+          if (Files.exists(key)) {
+            DurableFiles.writePrivate(key, Files.readAllBytes(next.key()));
+          }
+          DurableFiles.write(copy, Files.readAllBytes(next.certificate()));
+          System.err.println("Replaced " + copy + " too.");
+        }
+      }
     }
   }
 

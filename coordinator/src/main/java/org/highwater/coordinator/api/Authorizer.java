@@ -53,7 +53,8 @@ final class Authorizer {
     }
     // The status is how an operator learns why a coordinator has not recovered.
     boolean isServed = endpoint.enrolsOrRetires() ? backend.log().recovered() : backend.recovered();
-    if (!isServed && !endpoint.path().equals(Endpoints.STATUS)) {
+    if ((!isServed && !endpoint.path().equals(Endpoints.STATUS))
+        || (!endpoint.isNeededInAnOutage() && backend.mayHaveMissedRevocations())) {
       return failedFuture(backend.notReady());
     }
     return backend

@@ -62,11 +62,6 @@ public final class StoppedCoordinator implements AutoCloseable {
    */
   public String restore(Path source, Optional<Path> authority, String adminTokenSha256)
       throws IOException {
-    if (authority.isEmpty() && !new RevocationList(config.tls().authority()).isAtHand()) {
-      throw new IOException(
-          "a restore needs the authority's ca.revoked, or certificates that were revoked since the backup would be valid again."
-              + " Give --dir with a copy of ca.pem and ca.revoked. If the authority has no such file, ca.pem alone will do");
-    }
     Form form = form(adminTokenSha256, authority);
     if (!Files.isDirectory(source)) {
       Backup backup = BackupFile.open(source, authorityDirectory(authority));
@@ -140,7 +135,11 @@ public final class StoppedCoordinator implements AutoCloseable {
   }
 
   private Form form(String adminTokenSha256, Optional<Path> authority) throws IOException {
-    Path certificate = authorityDirectory(authority).resolve(Authority.CERTIFICATE_FILE);
+    RevocationList list =
+        new RevocationList(authorityDirectory(authority).resolve(Authority.CERTIFICATE_FILE));
+    if (authority.isEmpty()) {
+      list.requireAtHand();
+    }
     SavedCluster.Builder cluster = SavedCluster.newBuilder();
     config.coordinators().forEach(member -> cluster.addMembers(MembershipState.saved(member)));
     config.revokedSerials().forEach(serial -> cluster.addRevokedSerials(serial.toString(16)));
@@ -148,9 +147,7 @@ public final class StoppedCoordinator implements AutoCloseable {
         .setSecret(new SecureRandom().nextLong())
         .setUnixMs(clock.unixMs())
         .setAdminTokenSha256(adminTokenSha256)
-        .setCluster(
-            MembershipState.withRevocations(
-                cluster.build(), new RevocationList(certificate).read()))
+        .setCluster(MembershipState.withRevocations(cluster.build(), list.read()))
         .build();
   }
 }

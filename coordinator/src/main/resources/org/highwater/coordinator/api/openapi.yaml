@@ -944,6 +944,7 @@ paths:
     put:
       operationId: revokeCertificate
       summary: Revoke a switch's or a coordinator's certificate, for good
+      description: The reply lists only this certificate.
       x-role: administrator
       parameters:
         - {name: serial, in: path, required: true, description: In hexadecimal., schema: {type: string}}

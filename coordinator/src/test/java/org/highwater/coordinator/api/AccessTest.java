@@ -17,7 +17,6 @@ import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.state.machine.Samples;
 import org.highwater.state.message.Role;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessTest extends TwoNodes {
   private static final String ANA = "\"owner\": \"ana\", \"role\": \"operator\"";
@@ -67,9 +66,6 @@ class AccessTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-3024: a coordinator that is cut off judges tokens by its own state",
-      withExceptions = AssertionError.class)
   void aRevokedTokenReadsNothingAtACoordinatorThatIsCutOff() {
     Response issued = a.issue(ANA);
     long epoch = a.submit().number("first_epoch");
@@ -84,6 +80,26 @@ class AccessTest extends TwoNodes {
     assertThat(b.send(issued.text("token"), "GET", path, null).status())
         .as("a minute after the revocation")
         .isIn(401, 503);
+  }
+
+  @Test
+  void aGoodTokenReadsThroughAShortCutAndSeesTheClustersHealthThroughALongOne() {
+    long epoch = a.submit().number("first_epoch");
+    passEpochs(3);
+    a.publish(List.of(Samples.answer(1, epoch, 0, "0-15")));
+    String path = "/v1/queries/q-1/answers/" + epoch;
+    assertThat(b.get(path).status()).isEqualTo(200);
+
+    b.log().cutOff = true;
+    fleet.nowMs += 40_000;
+    assertThat(b.get(path).status()).isEqualTo(200);
+    fleet.nowMs += 20_000;
+    assertThat(b.get(path).status()).isEqualTo(503);
+    assertThat(List.of("/v1/status", "/v1/me", "/v1/fleet"))
+        .allMatch(health -> b.get(health).status() == 200);
+
+    b.log().cutOff = false;
+    assertThat(b.get(path).status()).isEqualTo(200);
   }
 
   @Test

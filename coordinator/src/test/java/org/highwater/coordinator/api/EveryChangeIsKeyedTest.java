@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,9 +12,10 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.core.revocation.Revocation;
+import org.highwater.identity.Authority;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A late copy of any change has the first reply and no effect, whatever has happened since. */
 class EveryChangeIsKeyedTest extends TwoNodes {
@@ -29,14 +31,9 @@ class EveryChangeIsKeyedTest extends TwoNodes {
           "POST /v1/mitigations/{id}/approve",
           "POST /v1/mitigations/{id}/withdraw",
           "POST /v1/seal",
-          "POST /v1/upgrade/finalize",
           "POST /v1/restore",
           "POST /v1/restore/history",
           "POST /sign-on");
-
-  /** Repeating these does no harm, so they keep no key, and tell of the present. */
-  private static final Set<String> FOR_GOOD =
-      Set.of("PUT /v1/revocations/{serial}", "POST /v1/tokens/{id}/enable");
 
   private record Sent(String method, String path, String body, String key, Response reply) {}
 
@@ -66,6 +63,7 @@ class EveryChangeIsKeyedTest extends TwoNodes {
   void aLateCopyOfEachEndpointsChangeHasTheFirstReplyAndNoEffect() throws IOException {
     String member =
         "{'log': 'z:1', 'peer': 'z:2', 'switches': 'z:3', 'api': 'http://z:4', 'voter': false}";
+    Authority authority = Authority.create(directory);
     String destination = "{'kind': 'webhook', 'url': 'http://127.0.0.1:1'}";
     for (int round = 0; round < 2; round++) {
       change("PUT /v1/overview", "", null);
@@ -92,7 +90,14 @@ class EveryChangeIsKeyedTest extends TwoNodes {
       change("PUT /v1/coordinators/{name}", "z" + round, member);
       change("DELETE /v1/coordinators/{name}", "z" + round, null);
       String token = change("POST /v1/tokens", "", "{'owner': 'ana', 'role': 'viewer'}").text("id");
+      change("POST /v1/tokens/{id}/enable", token, null);
       change("DELETE /v1/tokens/{id}", token, null);
+      change("POST /v1/upgrade/finalize", "", "{}");
+      Revocation signed = authority.revoke(BigInteger.valueOf(0xa0 + round));
+      change(
+          "PUT /v1/revocations/{serial}",
+          signed.hex(),
+          "{'signature': '" + signed.signature() + "'}");
     }
     change("PUT /v1/coordinators/{name}", "y", member);
     change("PUT /v1/overview", "", null);
@@ -111,7 +116,7 @@ class EveryChangeIsKeyedTest extends TwoNodes {
             Endpoints.of(a.backend, null, null).stream()
                 .map(endpoint -> endpoint.method() + " " + endpoint.path())
                 .filter(name -> !name.startsWith("GET") && !name.matches(SAVES_NOTHING))
-                .filter(name -> !NOT_WALKED.contains(name) && !FOR_GOOD.contains(name)))
+                .filter(name -> !NOT_WALKED.contains(name)))
         .containsExactlyInAnyOrderElementsOf(walked);
   }
 
@@ -127,9 +132,6 @@ class EveryChangeIsKeyedTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-3003: the enabling of a token keeps no key",
-      withExceptions = AssertionError.class)
   void aRetriedEnablingOfATokenHasTheFirstReply() {
     String path = "/v1/tokens/" + a.issue("\"owner\": \"ana\", \"role\": \"viewer\"").text("id");
     Response first = a.send(ADMIN, "POST", path + "/enable", null, KEY, "k");

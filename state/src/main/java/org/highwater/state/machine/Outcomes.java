@@ -48,6 +48,8 @@ public final class Outcomes {
 
   private static final int KEY_BYTES = 250;
 
+  static final int REPLIES_FROM_WIRE_VERSION = 10;
+
   /** Owners with a quota cannot take the room that unlimited tokens need. */
   private static final int MAX_KEYS_WITH_QUOTA = MAX_KEYS / 2;
 
@@ -122,15 +124,23 @@ public final class Outcomes {
   }
 
   void requireRoomFor(Token token, Caller caller) {
+    Optional<String> holder = fullHolder(token, caller);
+    if (holder.isPresent()) {
+      throw full(holder.get());
+    }
+  }
+
+  /** Who has no room for another key: the token's owner, the cluster, or neither. */
+  Optional<String> fullHolder(Token token, Caller caller) {
     if (!token.getUnlimited()
         && keptByOwner.getOrDefault(token.getOwner(), 0) >= MAX_KEYS_PER_OWNER) {
-      throw full(token.getOwner());
+      return Optional.of(token.getOwner());
     }
     long most = Math.max(MAX_KEYS, caller.getRoomBytes() / KEY_BYTES);
     int counted = countsApart(token, caller) ? keptWithQuota : keptInAll;
-    if (counted >= (token.getUnlimited() ? most : MAX_KEYS_WITH_QUOTA)) {
-      throw full("the cluster");
-    }
+    return counted >= (token.getUnlimited() ? most : MAX_KEYS_WITH_QUOTA)
+        ? Optional.of("the cluster")
+        : Optional.empty();
   }
 
   private static boolean countsApart(Token token, Caller caller) {

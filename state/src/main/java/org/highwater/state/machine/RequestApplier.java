@@ -208,7 +208,7 @@ final class RequestApplier {
       // Nothing was decided, and the same request may come again.
       return outcome;
     }
-    if (keep) {
+    if (keep || isKeptIfThereIsRoom(command, token)) {
       parts.outcomes.keep(outcome, requireNonNull(token), caller);
     } else {
       parts.outcomes.remember(outcome);
@@ -218,6 +218,15 @@ final class RequestApplier {
       audit(command, token, outcome);
     }
     return outcome;
+  }
+
+  /** These are never refused for lack of room, but their replies tell of a state that changes. */
+  private boolean isKeptIfThereIsRoom(Command command, @Nullable Token token) {
+    return (command.hasEnableToken() || command.hasFinalizeUpgrade())
+        && parts.cluster.wireVersion() >= Outcomes.REPLIES_FROM_WIRE_VERSION
+        && command.getCaller().getBodyDigest() != 0
+        && token != null
+        && parts.outcomes.fullHolder(token, command.getCaller()).isEmpty();
   }
 
   private void audit(Command command, @Nullable Token token, Outcome outcome) {

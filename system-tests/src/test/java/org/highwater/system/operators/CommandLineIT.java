@@ -307,7 +307,7 @@ class CommandLineIT {
         .ok();
     assertThat(run("query list").ok().out()).contains("IN (1, 3, 5, 7 and 2 more)");
     run("backup save", backup).ok();
-    run("backup restore", backup).exits(1);
+    run("backup restore", backup, "--dir", cluster.directory().resolve("tls")).exits(1);
   }
 
   @Test

@@ -300,11 +300,11 @@ class HistoriesIT {
     await(
         "the switches' clocks",
         () -> operator.read(A, "/v1/status").path("clock_disagreement_ms").asLong() > 0);
-    Run.on(cluster, "backup restore --timeout 2s", backup).exits(4);
+    Run.on(cluster, "backup restore --timeout 2s", backup, operator.authority()).exits(4);
 
     cluster.setClockOffset(A, 0);
     operator.start(A);
-    Run.on(cluster, "backup restore", backup).ok();
+    Run.on(cluster, "backup restore", backup, operator.authority()).ok();
     operator.assertWhole(A, standing, operator.nextEpochWithSwitches(A), operator.idOf(A));
   }
 

@@ -58,7 +58,7 @@ class MonitoringIT {
       Run.on(cluster, "devices retire 1").ok();
       Run.on(cluster, "devices enrol 7").ok();
       awaitSeries(prometheus, "highwater_answers_total{status='ok'} > 0");
-      awaitSeries(prometheus, "highwater_switches_refused_total{reason='not_enrolled'}");
+      awaitSeries(prometheus, "highwater_switches_refused_total{reason='not_enrolled'} > 0");
       awaitSeries(prometheus, "ALERTS{alertname='HighwaterSwitchesDisconnected'}");
       awaitSeries(prometheus, "ALERTS{alertname='HighwaterSwitchesMissingFromAnswers'}");
       awaitSeries(

@@ -237,4 +237,9 @@ final class Operator implements AutoCloseable {
     http.close();
     cluster.close();
   }
+
+  /** The option that names the authority's directory. */
+  String authority() {
+    return "--dir=" + cluster.directory().resolve("tls");
+  }
 }

@@ -106,7 +106,11 @@ class SeriesIT {
     try (Operator operator = new Operator(directory.resolve("new"), 1)) {
       Path history = backup.resolveSibling(backup.getFileName() + ".history");
       byte[] saved = Files.readAllBytes(history);
-      Run.on(operator.cluster, "backup restore", Files.copy(backup, directory.resolve("alone")))
+      Run.on(
+              operator.cluster,
+              "backup restore",
+              Files.copy(backup, directory.resolve("alone")),
+              operator.authority())
           .exits(7);
       Run.on(operator.cluster, "backup save", backup).exits(7);
       assertThat(history).hasBinaryContent(saved);
@@ -118,7 +122,7 @@ class SeriesIT {
     try (Operator operator = new Operator(directory.resolve("newer"), 1)) {
       // A cluster that has restored nothing must not replace the history either.
       Run.on(operator.cluster, "backup save", backup).exits(7);
-      Run.on(operator.cluster, "backup restore", backup).ok();
+      Run.on(operator.cluster, "backup restore", backup, operator.authority()).ok();
       assertThat(operator.read(A, path)).isEqualTo(series);
     }
   }

@@ -4,7 +4,10 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import org.highwater.wire.message.NestedUpstream;
+import org.highwater.wire.message.Upstream;
 
 /** A message on any connection is a length, one byte for its kind, and its body. */
 public final class Messages {
@@ -29,6 +32,9 @@ public final class Messages {
   /** The most that a coordinator may. */
   public static final int MAX_BYTES = 16 << 20;
 
+  /** Several times as deep as any part of a switch's message lies in a coordinator's. */
+  private static final int SPARE_DEPTH = 8;
+
   private Messages() {}
 
   public static byte[] control(MessageLite message) {
@@ -46,10 +52,47 @@ public final class Messages {
     return message.length > 0 && message[0] == FRAME;
   }
 
-  public static <T> T parseControl(byte[] message, Parser<T> parser) {
+  /**
+   * Parses a switch's message, of which parts will be passed on inside messages to other
+   * coordinators. Those parts keep their unknown fields, and a parser allows only so much nesting.
+   * So it is parsed at a greater depth than it will ever have, and what a peer would refuse is
+   * refused here. The lite runtime can neither drop unknown fields nor lower its limit for them.
+   */
+  public static Upstream parseUpstream(byte[] message) {
+    requireControl(message);
+    int[] sizes = new int[SPARE_DEPTH + 1];
+    sizes[0] = message.length - 1;
+    for (int level = 0; level < SPARE_DEPTH; level++) {
+      sizes[level + 1] = 1 + CodedOutputStream.computeUInt32SizeNoTag(sizes[level]) + sizes[level];
+    }
+    byte[] nested = new byte[sizes[SPARE_DEPTH]];
+    CodedOutputStream out = CodedOutputStream.newInstance(nested);
+    try {
+      for (int level = SPARE_DEPTH - 1; level >= 0; level--) {
+        out.writeTag(
+            level == 0 ? NestedUpstream.UPSTREAM_FIELD_NUMBER : NestedUpstream.INNER_FIELD_NUMBER,
+            WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        out.writeUInt32NoTag(sizes[level]);
+      }
+      out.writeRawBytes(message, 1, sizes[0]);
+      NestedUpstream parsed = NestedUpstream.parseFrom(nested);
+      while (parsed.hasInner()) {
+        parsed = parsed.getInner();
+      }
+      return parsed.getUpstream();
+    } catch (IOException e) {
+      throw new BadFrameException(e.getMessage());
+    }
+  }
+
+  private static void requireControl(byte[] message) {
     if (message.length == 0 || message[0] != CONTROL) {
       throw new BadFrameException("unknown kind of message");
     }
+  }
+
+  public static <T> T parseControl(byte[] message, Parser<T> parser) {
+    requireControl(message);
     try {
       return parser.parseFrom(message, 1, message.length - 1);
     } catch (InvalidProtocolBufferException e) {

@@ -61,6 +61,13 @@ public record Backend(
   /** With the above, less than the time for which the API keeps a silent connection. */
   private static final Duration LONGEST_SENDING = Duration.ofSeconds(280);
 
+  /**
+   * How long a node that is cut off goes by the tokens that it knows. Reads then outlast elections,
+   * restarts and short cuts, and a revocation holds everywhere within a minute. Chosen by
+   * judgement.
+   */
+  private static final Duration TOKEN_LEASE = Duration.ofSeconds(50);
+
   /** A small fleet confirms a change within a few of the shortest. Chosen by hand. */
   private static final long SHORTEST_POLL_MS = 2;
 
@@ -414,6 +421,17 @@ public record Backend(
       }
       throw e;
     }
+  }
+
+  /**
+   * Whether this node has been out of touch for so long that any token may have been revoked since.
+   * The log's own time, which each epoch's tick advances, says how old its state is. It is 0 before
+   * the first, when there is no answer to read.
+   */
+  public boolean mayHaveMissedRevocations() {
+    return !log.inTouch()
+        && state.timeMs() != 0
+        && fleet.clusterTimeMs() - state.timeMs() > TOKEN_LEASE.toMillis();
   }
 
   /** By the state as it is now, since the token is as it was when its request came. */

@@ -36,6 +36,23 @@ public record Endpoint(
           "/v1/queries/{id}/answers/{epoch}",
           "/v1/answers/stream");
 
+  private static final Set<String> NEEDED_IN_AN_OUTAGE =
+      Set.of(
+          Endpoints.STATUS,
+          "/v1/me",
+          "/v1/devices",
+          "/v1/devices/{ids}",
+          "/v1/fleet",
+          "/v1/certificates");
+
+  /**
+   * Whether an operator may need it to end an outage. These tell of the cluster and its switches,
+   * and of no query, key or answer.
+   */
+  public boolean isNeededInAnOutage() {
+    return NEEDED_IN_AN_OUTAGE.contains(path);
+  }
+
   /** A cluster that has yet to begin may need that, to hear most switches' clocks. */
   public boolean enrolsOrRetires() {
     return !method.equals(HttpMethod.GET) && path.equals("/v1/devices/{ids}");

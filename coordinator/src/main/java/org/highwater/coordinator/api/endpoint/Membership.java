@@ -151,7 +151,12 @@ final class Membership {
             .setRevokeCertificate(signed.hex())
             .addSignedRevocations(signed.line()));
     backend.catchUpAnyway();
-    return onceSecretIsReplaced(revocationsNow());
+    // It tells of this certificate alone, which is revoked for good, so every retry says the same.
+    ObjectNode json = Json.object();
+    json.putArray("serials").add(signed.hex());
+    json.putArray("unsigned");
+    json.putObject("needed_for_removal");
+    return onceSecretIsReplaced(Reply.json(json));
   }
 
   private static JsonNode optionalField(Call call, String field) {
@@ -182,7 +187,21 @@ final class Membership {
 
   Reply revocations(Call call) {
     backend.catchUp();
-    return revocationsNow();
+    ClusterState state = backend.state();
+    ObjectNode json = Json.object();
+    ArrayNode serials = json.putArray("serials");
+    state.catalog().revokedSerials().stream()
+        .sorted()
+        .forEach(one -> serials.add(one.toString(16)));
+    ArrayNode unsigned = json.putArray("unsigned");
+    state.unsignedRevocations().forEach(one -> unsigned.add(one.toString(16)));
+    ObjectNode needed = json.putObject("needed_for_removal");
+    for (Member member : state.catalog().members()) {
+      if (!member.voter()) {
+        state.certificatesOf(member.name()).forEach(needed.putArray(member.name())::add);
+      }
+    }
+    return Reply.json(json);
   }
 
   static ObjectNode view(Member member) {
@@ -231,24 +250,6 @@ final class Membership {
     ObjectNode json = Json.object();
     json.putArray("coordinators").addAll(catalog.members().stream().map(Membership::view).toList());
     return json;
-  }
-
-  private Reply revocationsNow() {
-    ClusterState state = backend.state();
-    ObjectNode json = Json.object();
-    ArrayNode serials = json.putArray("serials");
-    state.catalog().revokedSerials().stream()
-        .sorted()
-        .forEach(one -> serials.add(one.toString(16)));
-    ArrayNode unsigned = json.putArray("unsigned");
-    state.unsignedRevocations().forEach(one -> unsigned.add(one.toString(16)));
-    ObjectNode needed = json.putObject("needed_for_removal");
-    for (Member member : state.catalog().members()) {
-      if (!member.voter()) {
-        state.certificatesOf(member.name()).forEach(needed.putArray(member.name())::add);
-      }
-    }
-    return Reply.json(json);
   }
 
   private static String name(Call call) {

@@ -111,18 +111,27 @@ public final class Tokens {
     return Secrets.derivedToken(callersSecret, salt + call.idempotencyKey());
   }
 
+  /** A revoked token never changes again, so its reply need not be kept. */
   Reply revoke(Call call) {
-    return after(call, Command.newBuilder().setRevokeToken(id(call)));
+    backend.change(call, Command.newBuilder().setRevokeToken(id(call)));
+    return Reply.json(present(call));
   }
 
   Reply enable(Call call) {
-    return after(call, Command.newBuilder().setEnableToken(id(call)));
+    Command.Builder command = Command.newBuilder().setEnableToken(id(call));
+    backend.change(call, command);
+    return Reply.json(backend.firstReply(call, command, () -> present(call)));
   }
 
-  private Reply after(Call call, Command.Builder command) {
-    backend.change(call, command);
+  /** A sign-on's token is forgotten when it expires, which may be before a retry. */
+  private ObjectNode present(Call call) {
     backend.catchUp();
-    return Reply.json(view(backend.state().tokens().withId(id(call)).orElseThrow()));
+    return view(
+        backend
+            .state()
+            .tokens()
+            .withId(id(call))
+            .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no token " + id(call))));
   }
 
   private static String id(Call call) {

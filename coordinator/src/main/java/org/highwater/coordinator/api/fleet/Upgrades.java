@@ -72,7 +72,7 @@ public final class Upgrades {
   }
 
   public Reply status(Call call) {
-    return view(census());
+    return Reply.json(view(census()));
   }
 
   /**
@@ -84,7 +84,9 @@ public final class Upgrades {
         RequestBody.of(call, "without_absent_switches").flag("without_absent_switches", false);
     Census census = census();
     int target = census.newestWireVersion();
-    if (target > backend.state().wireVersion()) {
+    Command.Builder command = Command.newBuilder().setFinalizeUpgrade(target);
+    boolean isDue = target > backend.state().wireVersion() && !backend.isDecided(call, command);
+    if (isDue) {
       List<String> obstacles = obstacles(census, withoutAbsent);
       if (!obstacles.isEmpty()) {
         throw new Problem(
@@ -92,10 +94,13 @@ public final class Upgrades {
             "not every node has wire version " + target + ". " + String.join(". ", obstacles));
       }
       backend.routeRules().checkOwnersOfAll();
-      backend.change(call, Command.newBuilder().setFinalizeUpgrade(target));
+    }
+    // With nothing left to do, the log still keeps the key, and so the reply.
+    if (isDue || !call.idempotencyKey().isEmpty()) {
+      backend.change(call, command);
       backend.catchUp();
     }
-    return view(census);
+    return Reply.json(backend.firstReply(call, command, () -> view(census)));
   }
 
   private static List<String> obstacles(Census census, boolean withoutAbsentSwitches) {
@@ -151,7 +156,7 @@ public final class Upgrades {
     return census;
   }
 
-  private Reply view(Census census) {
+  private ObjectNode view(Census census) {
     ObjectNode json =
         Json.object()
             .put("wire_version", backend.state().wireVersion())
@@ -166,6 +171,6 @@ public final class Upgrades {
                         .view()
                         .put("version", build.version())
                         .put("wire_version", build.wireVersion())));
-    return Reply.json(json.<ObjectNode>set("absent", census.absent().view()));
+    return json.set("absent", census.absent().view());
   }
 }

@@ -32,6 +32,7 @@ import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.nimbusds.oauth2.sdk.id.ClientID;
 import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.id.State;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.nimbusds.oauth2.sdk.token.AccessToken;
@@ -52,6 +53,8 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLSocketFactory;
 import org.highwater.coordinator.access.Secrets;
@@ -61,8 +64,8 @@ import org.highwater.coordinator.config.SignOnConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Talks to an OpenID Connect provider, by the authorization code flow with PKCE (RFC 7636) and by
- * the device flow (RFC 8628). Every method blocks, and throws a {@link Problem} if it fails.
+ * Talks to an OpenID Connect provider, by the authorization code flow and by the device flow (RFC
+ * 8628), both with PKCE (RFC 7636). Every method blocks, and throws a {@link Problem} if it fails.
  * Nothing is kept between the steps of a sign-on, so each may come to another coordinator.
  */
 final class Provider {
@@ -70,6 +73,8 @@ final class Provider {
   private static final int TIMEOUT_MS = 5_000;
 
   private static final int MAX_KEYS_BYTES = 1 << 20;
+
+  private static final Pattern WITH_VERIFIER = Pattern.compile("pkce\\.([\\w-]{43})\\.(\\S.*)");
 
   /** OpenID Connect Core, section 2. */
   private static final int MAX_SUBJECT_CHARS = 255;
@@ -81,6 +86,13 @@ final class Provider {
    * @param name only to be shown, since it may change and others may have it too
    */
   record Person(String id, String name, List<String> groups) {}
+
+  /**
+   * The first step of the device flow.
+   *
+   * @param deviceCode the provider's, after the verifier, so that a client carries both as one
+   */
+  record DeviceGrant(URI url, String userCode, String deviceCode, long intervalSeconds) {}
 
   /** The person has yet to approve a device, which asks too often. */
   static final class SlowDownException extends GeneralException {
@@ -125,16 +137,20 @@ final class Provider {
 
   Person redeem(AuthorizationCode code, URI redirect, CodeVerifier verifier)
       throws IOException, GeneralException {
-    return redeem(new AuthorizationCodeGrant(code, redirect, verifier), nonceOf(verifier))
+    return redeem(new AuthorizationCodeGrant(code, redirect, verifier), nonceOf(verifier), null)
         .orElseThrow();
   }
 
   /** Empty while the person has yet to approve it. */
   Optional<Person> redeem(DeviceCode code) throws IOException, GeneralException {
-    return redeem(new DeviceCodeGrant(code), null);
+    Matcher parts = WITH_VERIFIER.matcher(code.getValue());
+    return parts.matches()
+        ? redeem(new DeviceCodeGrant(new DeviceCode(parts.group(2))), null, parts.group(1))
+        : redeem(new DeviceCodeGrant(code), null, null);
   }
 
-  private Optional<Person> redeem(AuthorizationGrant grant, @Nullable Nonce nonce)
+  private Optional<Person> redeem(
+      AuthorizationGrant grant, @Nullable Nonce nonce, @Nullable String deviceVerifier)
       throws IOException, GeneralException {
     OIDCProviderMetadata provider = discover();
     URI endpoint = provider.getTokenEndpointURI();
@@ -142,6 +158,9 @@ final class Provider {
         authenticationAt(provider)
             .map(proof -> new TokenRequest.Builder(endpoint, proof, grant))
             .orElseGet(() -> new TokenRequest.Builder(endpoint, client, grant));
+    if (deviceVerifier != null) {
+      request.customParameter("code_verifier", deviceVerifier);
+    }
     TokenResponse response = OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
     if (!(response instanceof OIDCTokenResponse tokens)) {
       ErrorObject error = response.toErrorResponse().getErrorObject();
@@ -214,7 +233,10 @@ final class Provider {
     return info;
   }
 
-  DeviceAuthorizationSuccessResponse authorizeDevice() throws IOException, GeneralException {
+  /**
+   * @param withPkce false while a coordinator of an earlier release may get the next step
+   */
+  DeviceGrant authorizeDevice(boolean withPkce) throws IOException, GeneralException {
     OIDCProviderMetadata provider = discover();
     URI endpoint = provider.getDeviceAuthorizationEndpointURI();
     if (endpoint == null) {
@@ -224,13 +246,26 @@ final class Provider {
         authenticationAt(provider)
             .map(proof -> new DeviceAuthorizationRequest.Builder(proof))
             .orElseGet(() -> new DeviceAuthorizationRequest.Builder(client));
+    CodeVerifier verifier = new CodeVerifier();
+    if (withPkce) {
+      request
+          .customParameter(
+              "code_challenge",
+              CodeChallenge.compute(CodeChallengeMethod.S256, verifier).getValue())
+          .customParameter("code_challenge_method", CodeChallengeMethod.S256.getValue());
+    }
     DeviceAuthorizationResponse response =
         DeviceAuthorizationResponse.parse(
             send(request.endpointURI(endpoint).scope(scope).build().toHTTPRequest()));
     if (!response.indicatesSuccess()) {
       throw refusal(response.toErrorResponse().getErrorObject());
     }
-    return response.toSuccessResponse();
+    DeviceAuthorizationSuccessResponse grant = response.toSuccessResponse();
+    return new DeviceGrant(
+        Objects.requireNonNullElse(grant.getVerificationURIComplete(), grant.getVerificationURI()),
+        grant.getUserCode().getValue(),
+        (withPkce ? "pkce." + verifier.getValue() + "." : "") + grant.getDeviceCode().getValue(),
+        grant.getInterval());
   }
 
   private IDTokenClaimsSet validated(
@@ -300,8 +335,10 @@ final class Provider {
 
   private HTTPResponse send(HTTPRequest request) throws IOException {
     HTTPResponse response = configured(request).send();
-    // Neither says anything about the person.
-    if (response.getStatusCode() >= 500 || response.getStatusCode() == 429) {
+    // Neither says anything about the person. But some providers say slow_down with a 429.
+    if (response.getStatusCode() >= 500
+        || (response.getStatusCode() == 429
+            && !DeviceAuthorizationGrantError.SLOW_DOWN.equals(ErrorObject.parse(response)))) {
       throw new IOException("it replied HTTP " + response.getStatusCode());
     }
     return response;

@@ -2,7 +2,6 @@ package org.highwater.coordinator.api.signon;
 
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.GeneralException;
-import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationSuccessResponse;
 import com.nimbusds.oauth2.sdk.device.DeviceCode;
 import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
@@ -11,7 +10,6 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
@@ -90,17 +88,13 @@ public final class SignOn {
     return inBackground(
         call,
         provider -> {
-          DeviceAuthorizationSuccessResponse grant = provider.authorizeDevice();
+          Provider.DeviceGrant grant = provider.authorizeDevice(backend.isUpgradedFromWire9());
           return Reply.json(
               Json.object()
-                  .put(
-                      "url",
-                      Objects.requireNonNullElse(
-                              grant.getVerificationURIComplete(), grant.getVerificationURI())
-                          .toString())
-                  .put("user_code", grant.getUserCode().getValue())
-                  .put("device_code", grant.getDeviceCode().getValue())
-                  .put("interval_seconds", grant.getInterval()));
+                  .put("url", grant.url().toString())
+                  .put("user_code", grant.userCode())
+                  .put("device_code", grant.deviceCode())
+                  .put("interval_seconds", grant.intervalSeconds()));
         });
   }
 

@@ -123,7 +123,11 @@ public final class Streams {
   }
 
   private void sendNotices() {
-    List<EventStream> early = open.stream().filter(Open::early).map(Open::stream).toList();
+    // Notices are all that is new at a node that is cut off.
+    List<EventStream> early =
+        backend.mayHaveMissedRevocations()
+            ? List.of()
+            : open.stream().filter(Open::early).map(Open::stream).toList();
     notices.drainTo(notice -> early.forEach(stream -> stream.offer(notice)));
     early.forEach(EventStream::sendNotices);
   }

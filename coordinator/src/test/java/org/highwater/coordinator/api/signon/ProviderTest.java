@@ -15,6 +15,9 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.device.DeviceCode;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallenge;
+import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
+import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Against a provider on loopback that says what a sound one never would. */
 class ProviderTest {
@@ -118,18 +120,12 @@ class ProviderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "X-4005: a 429 is taken for an outage before its body is read",
-      withExceptions = AssertionError.class)
   void aRequestToSlowDownIsUnderstoodWithStatus429() {
     served.put("/token", new Served(429, "{\"error\": \"slow_down\"}"));
     assertThatThrownBy(this::signOn).hasMessageContaining("fewer requests");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "X-4009: the device flow has no PKCE",
-      withExceptions = AssertionError.class)
   void theDeviceFlowSendsAChallenge() throws Exception {
     discover(", 'device_authorization_endpoint': 'URL/device'");
     serve(
@@ -137,8 +133,19 @@ class ProviderTest {
         "{'device_code': 'd', 'user_code': 'u', 'verification_uri': '"
             + issuer
             + "', 'expires_in': 60}");
-    provider().authorizeDevice();
-    assertThat(received.get("/device")).contains("code_challenge=");
+    provider().redeem(new DeviceCode(provider().authorizeDevice(true).deviceCode()));
+
+    String verifier = received.get("/token").replaceAll(".*code_verifier=([^&]*).*", "$1");
+    assertThat(received.get("/device"))
+        .contains(
+            "code_challenge="
+                + CodeChallenge.compute(CodeChallengeMethod.S256, new CodeVerifier(verifier)),
+            "code_challenge_method=S256");
+    assertThat(received.get("/token").split("[ &]")).contains("device_code=d");
+
+    provider().redeem(new DeviceCode(provider().authorizeDevice(false).deviceCode()));
+    assertThat(received.get("/device") + received.get("/token"))
+        .doesNotContain("code_challenge", "code_verifier");
   }
 
   @Test
