@@ -37,6 +37,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-3203](Y-3203-one-large-step-stopped-every-series.md). One large step stopped every series, silently
 - [Y-3204](Y-3204-series-outgrew-their-budget.md). Series outgrew `history_megabytes`
 - [Y-3202](Y-3202-edits-cost-a-step-its-keys.md). Edits, even renames, cost a step its keys and its promised accuracy
+- [L-3701](L-3701-a-fast-clock-unseated-the-others.md). One fast clock unseated all the healthy voters
+- [PF-3004](PF-3004-an-old-disk-kept-a-cluster-down.md). One old disk kept a rebooted cluster down
+- [L-3704](L-3704-no-catching-up-on-short-disks.md). When all disks were short, a restarted follower never caught up
 - [L-3703](L-3703-a-bad-bit-stopped-every-series.md). One bad bit in the leader's store stopped every series
 
 ## Incidents, alerts and windows by label, found at `eb42b7bc` or in their fixes

@@ -226,8 +226,12 @@ final class Appender extends LogAppenderBase {
             if (!isRunning() || chunk.getLeaderTerm() != heartbeats.term()) {
               return CompletableFuture.failedFuture(new IOException("no longer the leader"));
             }
-            disk.holds().hold(heartbeats.name(), snapshot.getIndex());
-            return call(MessageKind.SNAPSHOT, chunk.toByteArray());
+            return call(MessageKind.SNAPSHOT, chunk.toByteArray())
+                .thenApply(
+                    reply -> {
+                      disk.holds().renew(heartbeats.name());
+                      return reply;
+                    });
           });
       server.context().meters().snapshotsSent().increment();
     } catch (UncheckedIOException unreadable) {

@@ -1,6 +1,7 @@
 package org.highwater.consensus.recovery;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,6 +77,12 @@ public final class Recovery {
 
   /** The runs that answered the last poll of this node's run. */
   private Map<String, Run> told = Map.of();
+
+  /** The runs that had long enough been suspected of losing time when the last poll ended. */
+  private Map<String, Run> toJudge = Map.of();
+
+  /** Those that have polled this node since it learned that a later disk had its address. */
+  private final Set<String> callers = new HashSet<>();
 
   private long term;
   private volatile LogPosition minLog = LogPosition.BEYOND;
@@ -205,6 +212,19 @@ public final class Recovery {
         witnesses.about(table.cluster()).orElse(null));
   }
 
+  /**
+   * What to reply to that node's poll, given this one's {@link #status}. A voter with a suspect
+   * counts for no start, since the starting node may have no earlier time of the suspect, and would
+   * follow it.
+   */
+  public synchronized NodeStatus replyTo(String peer, NodeStatus own) {
+    if (seats.wasReplacedAt(address)) {
+      callers.add(peer);
+    }
+    boolean isVoter = own.cluster().seats().contains(own.name());
+    return isVoter && !seats.suspects(0).isEmpty() ? own.withoutRun() : own;
+  }
+
   private SeatTable sync() throws IOException {
     DurabilityMark.Holder now = holder();
     mark.setHolder(now);
@@ -239,6 +259,7 @@ public final class Recovery {
   public synchronized Optional<StartDecision> onPoll(
       NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) throws IOException {
     replies.forEach(reply -> seats.learn(reply.table()));
+    judgeSuspects(self, replies);
     if (stage == Stage.CLAIMING
         && !self.log().holdsLog()
         && belongsElsewhere(self, replies, ordered)) {
@@ -253,6 +274,28 @@ public final class Recovery {
     return waits ? Optional.of(decision) : Optional.empty();
   }
 
+  private void judgeSuspects(NodeStatus self, List<NodeStatus> replies) throws IOException {
+    Map<String, Run> suspects = seats.suspects(Seats.HEARD_FOR_MS);
+    for (Map.Entry<String, Run> suspect : suspects.entrySet()) {
+      String seat = suspect.getKey();
+      if (suspect.getValue().equals(toJudge.get(seat))) {
+        switch (LostTimeVerdict.on(seat, self, replies)) {
+          case END -> {
+            LOG.warn("Ending the run of {}, whose machine was suspended or put back", seat);
+            seats.end(seat, suspect.getValue());
+            sync();
+          }
+          case EXCUSE -> {
+            LOG.warn("This machine's monotonic clock has gained time on that of {}", seat);
+            seats.excuse(seat, suspect.getValue());
+          }
+          case UNDECIDED -> {}
+        }
+      }
+    }
+    toJudge = seats.suspects(Seats.HEARD_FOR_MS);
+  }
+
   /** Nothing ties an empty disk to a cluster that was given up before it could enter. */
   private boolean belongsElsewhere(
       NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) {
@@ -265,14 +308,18 @@ public final class Recovery {
   /** A claim unseats the holder, so it is made only if it can succeed and the holder seems gone. */
   private StartDecision ask(NodeStatus self, List<NodeStatus> replies, OptionalLong ordered)
       throws IOException {
+    if (witnessOfHolder(seats.cluster(), replies).isPresent()) {
+      seats.onHolderExpected();
+      callers.clear();
+    } else if (onDisk != null && isInPlaceOfLaterDisk(replies)) {
+      LOG.warn("This disk is older than one that was in its place, so it counts as empty");
+      seats.setCondition(DiskCondition.BLANK);
+    }
     List<NodeStatus> answers = with(status(self.log(), self.saved(), self.forming()), replies);
     StartDecision decision =
         onDisk == null
             ? ClusterChoice.decide(self.name(), configuredVoters, ordered, answers)
             : RollCall.decide(seats.cluster(), answers);
-    if (witnessOfHolder(seats.cluster(), replies).isPresent()) {
-      seats.onHolderExpected();
-    }
     if (!(decision instanceof StartDecision.Admit admit)) {
       return decision;
     }
@@ -289,6 +336,19 @@ public final class Recovery {
     }
     claim(admit, replies);
     return new StartDecision.Wait("the other voters to learn of this start");
+  }
+
+  /**
+   * Whether the voters find this displaced disk where the later one was. That one has then been put
+   * back, so waiting for it is as vain as beside an empty disk. The entries here are kept.
+   */
+  private boolean isInPlaceOfLaterDisk(List<NodeStatus> replies) {
+    List<String> voters =
+        replies.stream().map(NodeStatus::name).filter(seats.cluster().seats()::contains).toList();
+    return seats.table().condition() == DiskCondition.DISPLACED
+        && seats.wasReplacedAt(address)
+        && !voters.isEmpty()
+        && callers.containsAll(voters);
   }
 
   /** A node that still hears the holder of this node's seat in that cluster. */
@@ -321,6 +381,7 @@ public final class Recovery {
       seats.setCondition(DiskCondition.NEW);
     }
     told = Map.of();
+    callers.clear();
     caughtUpRun = Run.NONE;
     stage = Stage.CLAIMING;
     mark.startOver(holder(), true);

@@ -6,7 +6,7 @@ public enum DiskCondition {
   WHOLE,
   /** It entered a new cluster in which nobody had caught up yet, so it has lost nothing. */
   NEW,
-  /** It was empty or damaged. */
+  /** It was empty or damaged, or is an old copy in the place of a later disk. */
   BLANK,
   /** Another disk has had the seat since, and may hold what this one lacks. */
   DISPLACED

@@ -121,7 +121,7 @@ public final class LogDisk implements Recovery.Disk {
     this.current = group.resolve("current");
     this.kept = group.resolve("kept");
     this.format = new LogFormat(dataDir, root);
-    this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
+    this.holds = new CatchUpHolds(clock, this::roomForHolds);
     this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes, stateFiles);
   }
 
@@ -141,9 +141,17 @@ public final class LogDisk implements Recovery.Disk {
     return DiskRoom.of(dataDir.toFile().getUsableSpace(), dataDir.toFile().getTotalSpace());
   }
 
-  private boolean isShortOfRoom() {
+  /** Full disks stay near the edge of their reserve, so a hold may use half of that. */
+  private CatchUpHolds.Room roomForHolds() {
     File disk = dataDir.toFile();
-    return disk.getUsableSpace() < Math.min(disk.getTotalSpace() / 10, AMPLE_BYTES);
+    long freeBytes = disk.getUsableSpace();
+    long totalBytes = disk.getTotalSpace();
+    if (freeBytes >= Math.min(totalBytes / 10, AMPLE_BYTES)) {
+      return CatchUpHolds.Room.AMPLE;
+    }
+    return DiskRoom.of(2 * freeBytes, totalBytes) == DiskRoom.NO_ANSWERS
+        ? CatchUpHolds.Room.NONE
+        : CatchUpHolds.Room.SHORT;
   }
 
   /** The size of the log and of all that is set aside. A file with several names counts once. */

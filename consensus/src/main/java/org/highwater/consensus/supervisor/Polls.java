@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.highwater.consensus.raft.NodeContext;
 import org.highwater.consensus.recovery.DiskContents;
@@ -97,7 +98,7 @@ final class Polls {
 
   /** Sends the requests. The result completes when each has been answered or given up. */
   CompletableFuture<Poll> start() throws IOException {
-    Said own = say();
+    Said own = say(UnaryOperator.identity());
     byte[] request = JSON.writeValueAsBytes(own);
     Links links = context.links();
     int timeoutMs =
@@ -138,7 +139,7 @@ final class Polls {
     if (said.status().stage() == NodeStatus.Stage.CAUGHT_UP) {
       calledUntilMs = context.clock().monotonicMs() + CALLED_FOR_MS;
     }
-    return JSON.writeValueAsBytes(say());
+    return JSON.writeValueAsBytes(say(own -> recovery.replyTo(peer, own)));
   }
 
   /** Whether a node that is caught up has lately looked for this one here. */
@@ -158,7 +159,7 @@ final class Polls {
     return contradicting.contains(peer) || contradicted.contains(peer);
   }
 
-  private Said say() throws IOException {
+  private Said say(UnaryOperator<NodeStatus> told) throws IOException {
     ClusterIdentity cluster = context.seats().cluster();
     Trail.Claim claim = context.replica().trail().claim().orElse(null);
     LogPosition applied = claim == null ? LogPosition.NONE : claim.last().position();
@@ -169,7 +170,7 @@ final class Polls {
     }
     List<String> revocations =
         context.revoked().all().signed().list().stream().map(Revocation::line).toList();
-    return new Said(status, revocations, claim, Set.copyOf(contradicting));
+    return new Said(told.apply(status), revocations, claim, Set.copyOf(contradicting));
   }
 
   private Optional<Said> hear(String peer, byte[] bytes) {

@@ -42,6 +42,7 @@ import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.SwitchWitnesses;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.recovery.Witnesses;
+import org.highwater.consensus.seats.ClockSlew;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDigest;
@@ -154,7 +155,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       boolean hasSwitches)
       throws IOException {
     LogDisk disk = new LogDisk(settings.dataDir(), clock, state::verify);
-    Seats seats = new Seats(settings.name(), clock);
+    Seats seats = new Seats(settings.name(), clock, ClockSlew::forwardMs);
     Replica replica = new Replica(state);
     StoredRevocations revoked =
         new StoredRevocations(

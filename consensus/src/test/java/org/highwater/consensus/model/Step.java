@@ -16,6 +16,8 @@ record Step(Act act, int machine, int other, World next) {
     SEND_REPLY_LOST,
     APPEND,
     CLAIM_AGAIN,
+    EXCUSE,
+    COUNT_AS_EMPTY,
     STAND,
     REBOOT,
     RESUME,
@@ -26,6 +28,7 @@ record Step(Act act, int machine, int other, World next) {
     NEW_MACHINE,
     CLONE,
     MEMORY_BACK,
+    FAST_CLOCK,
     FIN;
 
     boolean isMessage() {
@@ -43,6 +46,7 @@ record Step(Act act, int machine, int other, World next) {
 
   @Override
   public String toString() {
-    return next.nameOf(machine) + " " + act + (act.isMessage() ? " " + next.nameOf(other) : "");
+    boolean namesTwo = act.isMessage() || act == Act.EXCUSE;
+    return next.nameOf(machine) + " " + act + (namesTwo ? " " + next.nameOf(other) : "");
   }
 }

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Chosen faults against the real recovery code, in virtual time. */
 class ScriptedFaultsTest {
@@ -211,9 +210,6 @@ class ScriptedFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-3004: the roll call leaves out a displaced disk, and so never completes",
-      withExceptions = AssertionError.class)
   void aPowerCutNeedsNoOperatorThoughOneDiskIsACopyFromBeforeItWasEmptied() {
     cluster.hasSwitch = true;
     SimulatedMachine.Disk old = b.disk;
@@ -224,6 +220,71 @@ class ScriptedFaultsTest {
     assertThat(cluster.allServe() && cluster.saves())
         .as("whether all serve, where a waits for %s", a.waitingFor())
         .isTrue();
+  }
+
+  @Test
+  void aCopyFromBeforeAnEmptyDiskDoesNotHideWhatASwitchKnowsToBeSaved() {
+    cluster.hasSwitch = true;
+    SimulatedMachine.Disk oldest = b.disk;
+    b.restartWith(EMPTY);
+    cluster.assertAllServe();
+    cluster.run(2_000);
+    List<SimulatedMachine.Disk> old = List.of(a.disk, oldest, c.disk);
+    cluster.run(2_000);
+
+    for (int i = 0; i < old.size(); i++) {
+      cluster.machines.get(i).rebootWith(old.get(i));
+    }
+    assertWaits(c, "which switch 0 knows to be saved");
+  }
+
+  /** L-3701. */
+  @ParameterizedTest(name = "{0} seats, {1} dead, {2} gains a second")
+  @CsvSource({"3, 0, c", "3, 1, x", "5, 1, e", "5, 2, x"})
+  void aClockThatGainsTimeUnseatsNobody(int seats, int dead, String name) {
+    SimulatedCluster some = new SimulatedCluster(seats, 1);
+    SimulatedMachine fast = name.equals("x") ? some.add(name, EMPTY) : some.machines.getLast();
+    some.run(5_000);
+    some.machines.subList(0, dead).forEach(SimulatedMachine::kill);
+    fast.kill();
+    some.run(12_000);
+
+    fast.gainTime(1_000);
+    fast.start();
+    List<SimulatedMachine> healthy = some.machines.subList(dead, some.machines.size() - 1);
+    assertThat(some.runUntil(() -> !healthy.stream().allMatch(SimulatedMachine::serves), 20_000))
+        .as("whether one of %s stopped serving", healthy)
+        .isFalse();
+    assertThat(some.saves()).isTrue();
+    assertThat(fast.serves() || name.equals("x")).isTrue();
+  }
+
+  @Test
+  void twoMachinesThatArePutBackAreBothFoundOutByTheThird() {
+    cluster.machines.forEach(SimulatedMachine::kill);
+    List<SimulatedMachine.Image> images = List.of(b.image(), c.image());
+    cluster.machines.forEach(SimulatedMachine::start);
+    cluster.run(30_000);
+
+    cluster.cut(b, c);
+    b.putBack(images.get(0));
+    c.putBack(images.get(1));
+    cluster.run(5_000);
+    cluster.heal();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void aRebootedVoterMakesNoMajorityWithOneThatAnotherHasSeenToLoseTime() {
+    for (SimulatedMachine putBack : List.of(a, b)) {
+      SimulatedMachine.Image image = putBack.image();
+      cluster.isolate(c);
+      cluster.run(3_000);
+      cluster.heal();
+      putBack.putBack(image);
+      c.rebootWith(c.disk);
+      cluster.assertAllServe();
+    }
   }
 
   @Test

@@ -37,6 +37,7 @@ final class SimulatedMachine implements Recovery.Disk, DurabilityMark.Memory {
   record Image(Disk disk, Optional<byte[]> mark, long monotonicMs, long takenMs) {}
 
   final String name;
+  final String address;
   final SimulatedCluster cluster;
   final Clock clock;
   Disk disk;
@@ -48,6 +49,7 @@ final class SimulatedMachine implements Recovery.Disk, DurabilityMark.Memory {
 
   SimulatedMachine(String name, Disk disk, SimulatedCluster cluster) {
     this.name = name;
+    this.address = "machine-" + cluster.machines.size();
     this.disk = disk;
     this.cluster = cluster;
     this.clock = Clock.of(() -> cluster.nowMs() - bootedMs);
@@ -87,6 +89,11 @@ final class SimulatedMachine implements Recovery.Disk, DurabilityMark.Memory {
   void rebootWith(Disk other) {
     powerOff();
     restartWith(other);
+  }
+
+  /** As when the time service slews a slow clock while no message shows that to the others. */
+  void gainTime(long ms) {
+    bootedMs -= ms;
   }
 
   Image image() {

@@ -1,6 +1,7 @@
 package org.highwater.consensus.raft;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,7 +83,7 @@ final class SimulatedProcess {
             machine.clock);
     this.recovery =
         new Recovery(
-            "",
+            machine.address,
             Set.copyOf(cluster.seats()),
             seats,
             mark,
@@ -159,13 +160,22 @@ final class SimulatedProcess {
       polling = null;
       pollDueMs = cluster.nowMs() + (serves ? POLL_GAP_WHILE_SERVING_MS : 0);
     } else if (polling == null && cluster.nowMs() >= pollDueMs) {
-      polling = status();
+      NodeStatus own = status();
+      assertThat(own.run())
+          .as("the links send a poll only as the present run")
+          .isEqualTo(seats.run());
+      polling = own;
       replies = new ArrayList<>();
       pollDueMs = cluster.nowMs() + POLL_TIMEOUT_MS;
       for (String peer : peers) {
-        call(peer, true, SimulatedProcess::status, replies::add);
+        call(peer, true, asked -> asked.answer(own), replies::add);
       }
     }
+  }
+
+  private NodeStatus answer(NodeStatus caller) throws IOException {
+    seats.learn(caller.table());
+    return recovery.replyTo(caller.name(), status());
   }
 
   private NodeStatus status() throws IOException {

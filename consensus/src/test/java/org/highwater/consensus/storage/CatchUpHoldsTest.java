@@ -2,14 +2,14 @@ package org.highwater.consensus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.highwater.consensus.storage.CatchUpHolds.Room;
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatchUpHoldsTest {
   private long nowMs;
-  private boolean diskIsShort;
-  private final CatchUpHolds holds = new CatchUpHolds(Clock.of(() -> nowMs), () -> diskIsShort);
+  private Room room = Room.AMPLE;
+  private final CatchUpHolds holds = new CatchUpHolds(Clock.of(() -> nowMs), () -> room);
 
   @Test
   void aHoldFollowsItsFollowerUpToTheLatestSnapshot() {
@@ -27,23 +27,42 @@ class CatchUpHoldsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "L-3704: a short disk holds nothing, so every copy loses its files",
-      withExceptions = AssertionError.class)
   void aFollowerThatMakesProgressKeepsItsHoldOnAShortDisk() {
-    diskIsShort = true;
+    room = Room.SHORT;
     holds.hold("b", 1_000);
     holds.advance("b", 2_000, 3_000);
     assertThat(holds.indexes()).containsExactly(2_000L);
   }
 
   @Test
+  void aShortDiskHoldsASlowCopyAndItsLoadButNotForAFollowerThatHasDied() {
+    room = Room.SHORT;
+    holds.hold("b", 1_000);
+    for (int chunk = 0; chunk < 3; chunk++) {
+      nowMs += CatchUpHolds.SHORT_LEASE_MS;
+      holds.renew("b");
+    }
+    nowMs += 3 * CatchUpHolds.SHORT_LEASE_MS;
+    assertThat(holds.indexes()).containsExactly(1_000L);
+    nowMs += 1;
+    assertThat(holds.indexes()).isEmpty();
+  }
+
+  @Test
+  void noHoldTakesTheRoomThatTheLogNeeds() {
+    holds.hold("b", 1_000);
+    holds.renew("b");
+    room = Room.NONE;
+    assertThat(holds.indexes()).isEmpty();
+  }
+
+  @Test
   void aFollowerThatMakesNoProgressCannotFillTheDisk() {
     holds.hold("b", 1_000);
-    diskIsShort = true;
+    room = Room.SHORT;
     assertThat(holds.indexes()).isEmpty();
 
-    diskIsShort = false;
+    room = Room.AMPLE;
     nowMs += CatchUpHolds.LEASE_MS;
     holds.advance("b", 1_000, 3_000);
     assertThat(holds.indexes()).containsExactly(1_000L);
