@@ -46,3 +46,10 @@ So does `CrowdedSwitchTest.theOneOnItsWayOutOfItsEnvelopeGivesWayFirst`. The stu
 
 That of Q-8. In a storm, sums that are beyond their envelopes can be degraded further than before.
 A change of a list that loses 48 races in a row gets a 503. Commands have the new field `list_claim` and snapshots `costly_list_version`, and the rules for requests are now in their third edition.
+
+## Lost samples and jumbo frames
+
+Small fleets now [leave all of an epsilon to the samples](Q-9-fallen-traffic-is-degraded.md#a-fall-that-leaves-enough-samples) where they have room, so more loss fits than admission allowed for. The marked test of loss still fails, and must.
+It loses 4,000 samples against a threshold of 2,500. All of them were of one key in one history, and of none in another, and the switch sees the same. Allowing for a tenth of all samples at admission would refuse every share under about a tenth divided by epsilon. Leaving the switch out would hide the flood that caused the loss. Both were only reasoned.
+
+A query whose own traffic turns to jumbo frames, at routers that had shown none, has a sixth of the samples. Pricing that for all [was rejected](S-3901-jumbo-frames-degraded-other-customers.md). `SampledEnvelopeTest.aQuerysOwnTrafficThatTurnsToJumboFramesIsAnsweredAsAsked` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # Q-9. Answers are degraded because traffic has fallen
 
-**Open.** Shares can be `degraded` when much more than a third of a large fleet's traffic is lost, if the plan is too full to leave spare counters and uplink, or the switches that are left are very busy. So can a share of sampled traffic that falls by over a quarter. Their stated bounds still hold.
+**Open.** Shares can be `degraded` when much more than a third of a large fleet's traffic is lost, if the plan is too full to leave spare counters and uplink, or the switches that are left are very busy. So can a share of sampled traffic that falls until it has too few samples. Their stated bounds still hold.
 
 ## How it showed
 
@@ -58,3 +58,13 @@ The limit of too few samples is now a passing test of two histories, `aShareOfTo
 ## Traffic that admission overestimated
 
 A share of a small customer's samples is `degraded` in the same way if its traffic was never as high as admission estimated. Over 5 minutes that was four of the mix's 309, and is now two ([the measurements](../shares-over-windows.md#checked)).
+
+That is now [K-3038](K-3038-a-share-was-admitted-on-a-high-estimate.md), and fixed.
+
+## A fall that leaves enough samples
+
+A share could be `degraded` by a fall that left it samples enough. Admission had given most of its epsilon to counting, and switches spent that on rounding though they had room to spare.
+In a fleet of up to 100, a switch with sampled input now reports exactly as many of its smallest measurements as fit in 64 kB (`SumReports.finestQuanta`). It declares less error, so no bound has changed.
+`SampledEnvelopeTest.aShareIsOkAfterAFallThatLeavesEnoughSamples` has traffic fall to 27%. Its epsilon was 0.26 for 0.2 without this, and it is `ok` with it. The cost is those 64 kB an epoch at most.
+
+**Still open:** a fall to too few samples, for which the two histories above show that no fix is possible, and a lost fleet under a full plan. A window's floors, and the switches of a larger fleet, still spend their part of epsilon after a fall.

@@ -246,6 +246,13 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Q-16](Q-16-offer-is-refused.md). An offer can be refused when it is submitted
 - [Q-17](Q-17-old-picture-after-a-pause.md). A coordinator that was out of touch admits on its old picture of the traffic
 
+## Sampled input, found at `eb42b7bc`
+
+- [S-3904](S-3904-an-alarm-was-degraded-by-its-flood.md). An alarm on sampled input was degraded by the flood that it looked for
+- [S-3901](S-3901-jumbo-frames-degraded-other-customers.md). One customer's jumbo frames degraded other customers' queries
+- [K-3038](K-3038-a-share-was-admitted-on-a-high-estimate.md). A share of samples was admitted on an estimate that errs high
+- [U-3010](U-3010-the-billing-recipe-failed-on-samples.md). The billing recipe was refused on sampled routers
+
 ## The API and alerts
 
 - [A-3409](A-3409-a-rule-and-an-unsafe-edit-overlap.md). A rule for routes and an unsafe edit were both accepted
@@ -788,7 +795,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [PF-959](PF-959-a-thinned-count-overstates-its-traffic.md). A distinct count that is thinned in mid-epoch can overstate its `traffic` many times
 - [PF-960](PF-960-a-huge-key-understates-a-counts-traffic.md). A distinct count understates its `traffic` if one key has most of the pairs
 - [Q-1401](Q-1401-first-prices-were-noisy.md). A plan that fits was sometimes refused after the switches' first epoch
-- [Q-1402](Q-1402-absolute-threshold-on-idle-samples.md). On idle sampled input, admission chose an absolute threshold
+- [Q-1402](Q-1402-absolute-threshold-on-idle-samples.md). On idle sampled input, no share can be promised
 - [Q-1403](Q-1403-statistics-were-not-waited-for.md). A request did not wait for the statistics that it was meant to wait for
 - [Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md). A request just after the close can miss a flood that no switch noticed
 - [Q-1405](Q-1405-statistics-that-had-come-were-not-used.md). A request did not use statistics that had already come

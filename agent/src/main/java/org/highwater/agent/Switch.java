@@ -611,6 +611,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       problem = "epochs_by_wrong_clock: its clock is over 250 ms from the coordinators'; set it";
     }
     holdsSeal = quality.complete() && !settled;
+    meter.setWireVersion(uplink.wireVersion());
     meter.seal(quality);
     holdsSeal = false;
     events.count("epochs_incomplete", quality.complete() ? 0 : 1);

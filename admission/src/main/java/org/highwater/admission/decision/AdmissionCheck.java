@@ -314,11 +314,6 @@ final class AdmissionCheck {
     return matching.seen;
   }
 
-  /** Whether none of the switches that the query would run on has any traffic. */
-  boolean isIdle() {
-    return standing.snapshot.switchesIn(query.filter()) == 0;
-  }
-
   /** What it would count against a quota. */
   double share() {
     return quotaCost().shareOf(limits::of);

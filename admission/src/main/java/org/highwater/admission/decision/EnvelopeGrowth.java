@@ -11,6 +11,7 @@ import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.cost.SwitchLoads;
+import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.ListingCutoff;
@@ -139,8 +140,10 @@ final class EnvelopeGrowth {
         continue;
       }
       Reservations after = standing.with(replaced(standing.plan, planned, wanted));
-      if (standing.matching(planned.measurement()).mostListedKeys(planned.query(), wanted)
-              <= ListingCutoff.MAX_KEYS
+      FilteredTraffic matching = standing.matching(planned.measurement());
+      if (matching.mostListedKeys(planned.query(), wanted) <= ListingCutoff.MAX_KEYS
+          && standing.snapshot.sampledInputs.allowGrowth(
+              planned.query(), matching, planned.envelope(), wanted)
           && (takesOnlyPlentifulRoom(standing, after, limits)
               || (!isConfirmed(Subject.of(planned))
                   && wouldBeAdmitted(planned, wanted, standing, model, limits)))) {

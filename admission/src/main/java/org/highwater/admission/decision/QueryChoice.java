@@ -85,7 +85,7 @@ final class QueryChoice {
   private Optional<Query> threshold() {
     double useful = USEFUL_SHARE * ofDraft.leastMatchingTraffic() * draft.windowEpochs();
     boolean isSampled = !ofDraft.inputs.within(draft.filter()).isEmpty();
-    if (useful == 0 && (!isSampled || ofDraft.isIdle())) {
+    if (useful == 0 && !isSampled) {
       return threshold(
           draft::withThreshold, USEFUL_SHARE, USEFUL_SHARE, MOST_TIMES_USEFUL * USEFUL_SHARE);
     }

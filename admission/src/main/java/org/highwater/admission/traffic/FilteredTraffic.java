@@ -176,6 +176,9 @@ public final class FilteredTraffic {
   /** No number until a window has needed it. */
   private volatile double heaviestSample = Double.NaN;
 
+  /** Null until sampled input has needed it. */
+  private volatile SampledInputs.@Nullable Matches sampledMatches;
+
   FilteredTraffic(
       TrafficSnapshot snapshot, Measurement measurement, Map<String, PrefixList> lists) {
     this.snapshot = snapshot;
@@ -445,9 +448,13 @@ public final class FilteredTraffic {
         : Math.min(networkKeyDomain, envelope.mostKeys(query));
   }
 
-  /** The relative standard error of {@link #total}. */
-  double error() {
-    return estimated.error();
+  SampledInputs.Matches sampledMatches() {
+    SampledInputs.Matches known = sampledMatches;
+    if (known == null) {
+      known = SampledInputs.Matches.of(this, isInBytes);
+      sampledMatches = known;
+    }
+    return known;
   }
 
   /**

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -44,17 +43,14 @@ public final class SampledInputs {
    */
   private static final double HIGH_FLOOR_PART = 0.8;
 
-  /** With no traffic to go by, routers and switches each get half. */
-  private static final double PART_WHILE_IDLE = 0.5;
-
   /** The chosen part keeps the predicted epsilon within this part of the asked one. */
   private static final double PLANNED_PART = 0.95;
 
   /** A share loses accuracy as traffic falls. It is planned for this part of the recent traffic. */
   public static final double SHARE_TRAFFIC = 0.75;
 
-  /** A window's samples must be enough if its traffic is so many standard errors lower. */
-  private static final double TRAFFIC_ERRORS = 2;
+  /** A filter's traffic is lower than a share was planned for about once in a thousand times. */
+  private static final double TRAFFIC_ERRORS = 3.1;
 
   /** Room is left for this many times the recent losses, and for two lost datagrams besides. */
   private static final double LOSS_HEADROOM = 1.5;
@@ -171,10 +167,6 @@ public final class SampledInputs {
     if (query.measure().isDistinct() || !affects(query)) {
       return List.of(envelope);
     }
-    if (isShareOfNothing(query, matching)) {
-      return List.of(
-          envelope.withEpsilonPart(PART_WHILE_IDLE).withFullWindowNeeded(query.hasWindow()));
-    }
     if (entersElsewhere(query, matching) && best(query, matching, envelope) > query.epsilon()) {
       return List.of(envelope);
     }
@@ -199,10 +191,9 @@ public final class SampledInputs {
 
   private Envelope withMostForCounting(
       Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
-    double traffic = shareTraffic(query, matching);
     int at = 0;
     while (at < PARTS.length - 1
-        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]), epochs, traffic)
+        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]), epochs)
             > PLANNED_PART * query.epsilon()) {
       at++;
     }
@@ -224,11 +215,20 @@ public final class SampledInputs {
       return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
     }
     double best = best(query, matching, envelope);
-    if (best <= usable * query.epsilon()
-        || isShareOfNothing(query, matching)
-        || entersElsewhere(query, matching)) {
+    if (best <= usable * query.epsilon() || entersElsewhere(query, matching)) {
       return null;
     }
+    if (query.threshold() instanceof Threshold.Share
+        && matching.snapshot.switchesIn(query.filter()) == 0) {
+      String sentence =
+          who(query)
+              + ", and has no traffic. A share needs enough samples of its total, so give an absolute threshold.";
+      return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
+    }
+    String ofSeries =
+        query.isKept()
+            ? " A series adds up minutes of samples, and is far finer than its answers, so try leaving out the threshold and epsilon."
+            : "";
     String sentence =
         best < 1
             ? String.format(
@@ -239,7 +239,20 @@ public final class SampledInputs {
                 query.epsilon())
             : who(query) + ", which is too few to tell keys at this threshold.";
     return new Shortage(
-        Budget.ACCURACY, query.epsilon(), Math.min(best, 1), sentence + lossesWithin(query));
+        Budget.ACCURACY,
+        query.epsilon(),
+        Math.min(best, 1),
+        sentence + lossesWithin(query) + ofSeries);
+  }
+
+  /** Whether samples serve a standing query as well at a larger envelope, or as well as it asks. */
+  public boolean allowGrowth(Query query, FilteredTraffic matching, Envelope from, Envelope to) {
+    if (query.measure().isDistinct() || !from.leavesRoomForSampling() || !affects(query)) {
+      return true;
+    }
+    int epochs = query.windowEpochs();
+    return predicted(query, matching, to, epochs)
+        <= Math.max(query.epsilon(), predicted(query, matching, from, epochs));
   }
 
   /** Unlike a sampling rate, these may pass by themselves. */
@@ -256,28 +269,12 @@ public final class SampledInputs {
             + (losing == 1 ? " switch." : " switches.");
   }
 
-  /**
-   * Samples resolve any share of enough traffic. So while its switches are idle, nothing shows that
-   * a share cannot be served.
-   */
-  private static boolean isShareOfNothing(Query query, FilteredTraffic matching) {
-    return query.threshold() instanceof Threshold.Share
-        && matching.snapshot.switchesIn(query.filter()) == 0;
-  }
-
   private double best(Query query, FilteredTraffic matching, Envelope envelope) {
     return best(query, matching, envelope, query.windowEpochs());
   }
 
   private double best(Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
-    return predicted(query, matching, finest(envelope), epochs, shareTraffic(query, matching));
-  }
-
-  /** A window serves filters that match only a few of the statistics' rows, which say little. */
-  private static double shareTraffic(Query query, FilteredTraffic matching) {
-    return query.hasWindow() && query.threshold() instanceof Threshold.ShareOfMatched
-        ? Math.min(SHARE_TRAFFIC, Math.exp(-TRAFFIC_ERRORS * matching.error()))
-        : SHARE_TRAFFIC;
+    return predicted(query, matching, finest(envelope), epochs);
   }
 
   private static Envelope finest(Envelope envelope) {
@@ -337,18 +334,37 @@ public final class SampledInputs {
         coarsest.getValue().rate());
   }
 
-  /** The epsilon of an answer over so many epochs, if switches spend all that they are allowed. */
-  private double predicted(
-      Query query, FilteredTraffic matching, Envelope envelope, int epochs, double shareTraffic) {
-    double growth =
+  /**
+   * The epsilon of an answer over so many epochs, if switches spend all that they are allowed, and
+   * the traffic enters where its envelope lets it do most harm.
+   */
+  private double predicted(Query query, FilteredTraffic matching, Envelope envelope, int epochs) {
+    double wholeMass = SHARE_TRAFFIC * matching.wholeTotal;
+    // An alarm must be accurate when it fires, even if its envelope ends below its threshold.
+    double mass =
         switch (query.threshold()) {
-          case Threshold.Absolute _ -> matching.snapshot.growth;
-          case Threshold.Share _ -> shareTraffic;
+          case Threshold.Absolute _ ->
+              Math.max(
+                  envelope.total(),
+                  (1 + query.epsilon()) * query.threshold().value() / query.windowEpochs());
+          case Threshold.ShareOfMatched _ -> plannedForShare(matching);
+          case Threshold.ShareOfTotal _ -> Math.min(envelope.total(), wholeMass);
         };
-    SampledVolume matched =
-        volume(query, query.filter(), matching.snapshot, matching.massSums, growth, epochs);
-    SampledVolume whole =
-        volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth, epochs);
+    double mostAtOne =
+        envelope.total() > 0
+            ? envelope.busiestSwitch() * Math.max(1, mass / envelope.total())
+            : mass;
+    double[] masses = atCoarsest(query.filter(), mass, mostAtOne);
+    double[] wholes = masses.clone();
+    double[] today = requireNonNull(matching.wholeSums);
+    for (int at = 0; wholeMass > mass && at < today.length; at++) {
+      int rate = byDevice.getOrDefault(matching.snapshot.device(at), InputSampling.NONE).rate();
+      wholes[Stratum.numberOf(rate)] += (wholeMass - mass) * today[at] / matching.wholeTotal;
+    }
+    double growth = query.threshold() instanceof Threshold.Absolute ? matching.snapshot.growth : 1;
+    double jumboBytes = mass * matching.sampledMatches().jumboPart();
+    SampledVolume matched = volume(query, query.filter(), masses, growth, jumboBytes, epochs);
+    SampledVolume whole = volume(query, Filter.ALL, wholes, growth, jumboBytes, epochs);
     ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
     double threshold =
         allocator.thresholdAtLeast(matched.estimate() / epochs, whole.estimate() / epochs);
@@ -360,12 +376,84 @@ public final class SampledInputs {
     return bound.epsilonAt(bound.cutoff());
   }
 
+  /** The least matching traffic for which a share must have enough samples. */
+  private static double plannedForShare(FilteredTraffic matching) {
+    if (matching.matchingRows == null) {
+      return SHARE_TRAFFIC * matching.total;
+    }
+    Matches shown = matching.sampledMatches();
+    return Math.min(SHARE_TRAFFIC * Math.min(matching.total, shown.mass()), shown.atLeast());
+  }
+
+  /**
+   * What a filter's rows of the statistics stand for. Unlike {@link FilteredTraffic#total}, which
+   * prices budgets and so errs high, it is an unbiased estimate (Horvitz and Thompson 1952).
+   *
+   * @param rows as many rows of equal weight would have the same relative error
+   * @param jumboPart of the mass, if that is in bytes
+   */
+  record Matches(double mass, double rows, double jumboPart) {
+    static Matches of(FilteredTraffic matching, boolean inBytes) {
+      TrafficSample sample = matching.sample;
+      double mass = 0;
+      double squares = 0;
+      double jumbos = 0;
+      for (int at = 0; at < matching.rows; at++) {
+        int row = matching.matchingRows == null ? at : matching.matchingRows[at];
+        int from = sample.switchOf[row];
+        double weight =
+            (inBytes ? sample.bytes[row] : sample.packets[row])
+                * matching.snapshot.switchRecords.bySwitch[from]
+                / sample.rowsAt[from];
+        mass += weight;
+        squares += weight * weight;
+        jumbos +=
+            InputSampling.showsJumbo((long) sample.packets[row], (long) sample.bytes[row])
+                ? weight
+                : 0;
+      }
+      return mass > 0
+          ? new Matches(mass, mass * mass / squares, jumbos / mass)
+          : new Matches(0, 0, 0);
+    }
+
+    /**
+     * The gamma interval's lower end for a weighted Poisson count (Fay and Feuer 1997), by Wilson
+     * and Hilferty's approximation.
+     */
+    double atLeast() {
+      double root = 1 - 1 / (9 * rows) - TRAFFIC_ERRORS / (3 * Math.sqrt(rows));
+      return root > 0 ? mass * root * root * root : 0;
+    }
+  }
+
+  /** By stratum, so much traffic if the coarsest switches take all that each may. */
+  private double[] atCoarsest(Filter filter, double mass, double mostAtOne) {
+    double[] masses = new double[Stratum.LIMIT];
+    byDevice.forEach(
+        (device, input) ->
+            masses[Stratum.numberOf(input.rate())] +=
+                filter.includesDevice(device) ? mostAtOne : 0);
+    double left = mass;
+    for (int number = Stratum.LIMIT - 1; number > 0; number--) {
+      masses[number] = Math.min(masses[number], left);
+      left -= masses[number];
+    }
+    masses[0] = left;
+    return masses;
+  }
+
+  /**
+   * @param masses of one epoch, by stratum
+   * @param growth of the switches' recent jumbo bytes, any of which may come to pass the filter
+   * @param ownJumboBytes the filter's, if those are more
+   */
   private SampledVolume volume(
       Query query,
       Filter filter,
-      TrafficSnapshot snapshot,
-      double @Nullable [] mass,
+      double[] masses,
       double growth,
+      double ownJumboBytes,
       int epochs) {
     InputSampling all = InputSampling.NONE;
     int[] rates = new int[Stratum.LIMIT];
@@ -376,24 +464,20 @@ public final class SampledInputs {
         rates[Stratum.numberOf(rate)] = Math.max(rates[Stratum.numberOf(rate)], rate);
       }
     }
-    double[] masses = new double[Stratum.LIMIT];
-    for (int at = 0; at < requireNonNull(mass).length; at++) {
-      int device = snapshot.device(at);
-      int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
-      masses[Stratum.numberOf(rate)] += epochs * growth * mass[at];
-    }
     List<Stratum> strata = new ArrayList<>();
     for (int number = 1; number < Stratum.LIMIT; number++) {
       if (rates[number] > 0) {
-        strata.add(new Stratum(rates[number], masses[number]));
+        strata.add(new Stratum(rates[number], epochs * masses[number]));
       }
     }
-    long moreJumboBytes = (long) (Math.max(0, growth - 1) * all.jumboBytes());
-    InputSampling ofEpoch = all.plus(new InputSampling(1, 0, moreJumboBytes, 0));
-    InputSampling spare = new InputSampling(1, 0, 0, (long) SPARE_SAMPLES * all.rate());
+    double jumboBytes = Math.max(growth * (double) all.jumboBytes(), ownJumboBytes);
     InputSampling inWindow =
-        Collections.nCopies(epochs, ofEpoch).stream().reduce(spare, InputSampling::plus);
+        new InputSampling(
+            all.rate(),
+            all.largestPacketBytes(),
+            (long) (epochs * jumboBytes),
+            (long) (epochs * (double) all.lostPackets() + (double) SPARE_SAMPLES * all.rate()));
     return new SampledVolume(
-        query.measure().kind() == Measure.Kind.BYTES, masses[0], strata, inWindow);
+        query.measure().kind() == Measure.Kind.BYTES, epochs * masses[0], strata, inWindow);
   }
 }

@@ -742,7 +742,9 @@ class AdmissionPolicyTest {
       assertThat(network.assess(offered).envelope().leavesRoomForSampling()).isFalse();
       assertThat(network.submit(offered)).isTrue();
     }
-    Query large = query(sum.formatted(6e9));
+    // Its envelope lets switch 2 have 750 MB, however little that has today.
+    assertThat(network.submit(query(sum.formatted(6e9)))).isFalse();
+    Query large = query(sum.formatted(1.5e10));
     assertThat(network.assess(large).envelope().epsilonPart()).isBetween(0.05, 0.5);
     assertThat(network.submit(large)).isTrue();
   }

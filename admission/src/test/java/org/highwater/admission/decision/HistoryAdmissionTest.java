@@ -2,7 +2,10 @@ package org.highwater.admission.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -12,11 +15,15 @@ import org.highwater.admission.AdmissionSettings;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.DiskBudget;
 import org.highwater.core.budget.Verdict;
+import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
+import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryAdmissionTest {
   private final AtomicLong diskBytes = new AtomicLong(50L << 30);
@@ -88,6 +95,30 @@ class HistoryAdmissionTest {
   void anIdleNetworkTakesManyWithinItsDisk() {
     assertThat(IntStream.range(0, 200)).allMatch(_ -> network.submit(ports(400)));
     assertThat(network.use(Budget.HISTORY).reserved()).isBetween(1L, diskBytes.get());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 1_024, 16_384})
+  void theDocsQueryForBillingFromSamplesIsAdmittedAndCountsEverySample(int rate)
+      throws IOException {
+    String recipe =
+        Files.readAllLines(Path.of("../docs/how-to/history.md")).stream()
+            .filter(line -> line.endsWith("NAMED 'billing'"))
+            .findAny()
+            .orElseThrow();
+    network.putList(
+        "customers",
+        Map.of(new Prefix(false, 0, 0, 2), "acme", new Prefix(false, 0, 1L << 31, 8), "globex"));
+    network.carry(device -> network.stats(device, 40_000, 0, rate));
+    QueryRequest request = QueryText.parseRequest(recipe, DeviceNames.NONE);
+
+    Query chosen = network.policy.choose(request, OptionalLong.empty(), 1, network.catalog());
+
+    assertThat(((Verdict.Admitted) network.assess(chosen)).envelope().epsilonPart())
+        .isLessThan(0.002);
+    Query ofUnsampled = chosen.withThreshold(6.25e6).withEpsilon(0.02);
+    assertThat(((Verdict.Refused) network.assess(ofUnsampled)).detail())
+        .contains("leaving out the threshold and epsilon");
   }
 
   @Test

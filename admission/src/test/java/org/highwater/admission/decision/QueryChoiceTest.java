@@ -97,13 +97,15 @@ class QueryChoiceTest {
         TOP + ",'filter':{'dst_port':[7]}",
         "'key':[],'measure':'bytes'"
       })
-  void onIdleSampledInputAShareIsChosen(String fields) {
+  void onIdleSampledInputTheChoiceIsOneThatSamplesServeAtAnyTraffic(String fields) {
     sample(0);
 
     Query chosen = admit(fields);
 
-    assertThat(chosen.threshold()).isEqualTo(Threshold.shareOfMatched(0.005));
+    assertThat(chosen.threshold()).isInstanceOf(Threshold.Absolute.class);
     assertThat(chosen.epsilon()).isEqualTo(0.25);
+    Verdict share = network.assess(chosen.withThreshold(Threshold.shareOfMatched(0.005)));
+    assertThat(((Verdict.Refused) share).detail()).contains("give an absolute threshold");
   }
 
   @Test

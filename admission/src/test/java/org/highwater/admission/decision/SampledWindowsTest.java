@@ -12,7 +12,6 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SampledWindowsTest {
   private final TestNetwork network = new TestNetwork(AdmissionSettings.withHeadroom(2));
@@ -50,9 +49,6 @@ class SampledWindowsTest {
 
   /** A tenth of the records go to the rare port, so the flood has 4 Gbps. */
   @Test
-  @ExpectedToFail(
-      value = "S-3904: accuracy is predicted for today's matching traffic, and not the envelope's",
-      withExceptions = AssertionError.class)
   void anAlarmThatIsAdmittedBeforeAFloodIsAccurateEnoughInOneInsideItsEnvelope() {
     Query alarm =
         QueryText.parse("SELECT dst_ip WHERE dst_port = 123 HAVING SUM(bytes) > 4 Gbps WITHIN 25%");
@@ -72,6 +68,27 @@ class SampledWindowsTest {
     } else {
       assertThat(during).isInstanceOf(Verdict.Admitted.class);
     }
+  }
+
+  /** More traffic has more keys that could be wrong, which costs accuracy too. */
+  @Test
+  void anEnvelopeGrowsOnlyAsFarAsSamplesServe() {
+    assertThat(growsWithItsTraffic(1)).isFalse();
+    assertThat(growsWithItsTraffic(2)).isTrue();
+  }
+
+  private static boolean growsWithItsTraffic(int timesTheLowestThreshold) {
+    TestNetwork router = new TestNetwork(AdmissionSettings.withHeadroom(2), 1);
+    router.carry(device -> router.stats(device, 8_000, 0, 16));
+    Query lowest = QueryText.parse("SELECT dst_ip HAVING SUM(packets) > 1 kpps WITHIN 15%");
+    while (router.assess(lowest) instanceof Verdict.Refused) {
+      lowest = lowest.withThreshold(1.05 * lowest.threshold().value());
+    }
+    router.submit(lowest.withThreshold(timesTheLowestThreshold * lowest.threshold().value()));
+
+    router.carry(device -> router.stats(device, 8_000_000, 0, 16));
+    router.answer(8e6, 8e6);
+    return router.raise();
   }
 
   @Test

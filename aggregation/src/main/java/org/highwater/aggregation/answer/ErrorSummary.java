@@ -43,6 +43,9 @@ public final class ErrorSummary {
   private double coarsest = -1;
   private long coarsestMass;
 
+  /** No stratum has this number, so its place has the {@link #unmatchedJumboBytes}. */
+  private static final int UNMATCHED_JUMBOS = 0;
+
   /** By {@link Stratum} number; null while no switch with sampled input has declared any. */
   private long @Nullable [] sampledMass;
 
@@ -127,6 +130,27 @@ public final class ErrorSummary {
   /** The part of the {@link #mass} that came from the switches of this stratum. */
   long sampledMass(int stratum) {
     return sampledMass == null ? 0 : sampledMass[stratum];
+  }
+
+  public void addUnmatchedJumboBytes(long bytes) {
+    if (bytes > 0) {
+      addSampledMass(UNMATCHED_JUMBOS, bytes);
+    }
+  }
+
+  /** Of the jumbo bytes in the contributors' seals, at least so many did not pass the filter. */
+  long unmatchedJumboBytes() {
+    return sampledMass(UNMATCHED_JUMBOS);
+  }
+
+  /** A copy for fewer contributors. The others matched nothing, and sealed so many jumbo bytes. */
+  ErrorSummary withoutSealsOf(long jumboBytes) {
+    ErrorSummary copy = new ErrorSummary();
+    copy.add(this);
+    if (copy.sampledMass != null) {
+      copy.sampledMass[UNMATCHED_JUMBOS] = Math.max(0, unmatchedJumboBytes() - jumboBytes);
+    }
+    return copy;
   }
 
   /** As it crosses between coordinators, and as the panes of windows store it. */

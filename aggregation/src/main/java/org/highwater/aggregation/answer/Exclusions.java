@@ -56,7 +56,7 @@ public final class Exclusions {
         AnswerBuilder.ask(
             all.wanted(),
             without.apply(excluded).leavingOut(excluded).with(all.basis().outdated()),
-            all.declared(),
+            all.declared().withoutSealsOf(sampled.samplingOf(excluded).jumboBytes()),
             deltaPart);
     if (fewer.epsilon() <= query.epsilon()) {
       exclusions.increment();

@@ -245,7 +245,7 @@ public final class KeyListing {
     }
     String reason =
         bound instanceof SampledSumBound
-            ? question.basis().sampled().describe(query)
+            ? question.basis().sampled().describe(query, question.declared())
             : DegradedReasons.why(planned, question.declared(), missing);
     if (margin.isNone()) {
       return reason;

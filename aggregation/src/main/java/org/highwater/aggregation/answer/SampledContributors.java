@@ -89,12 +89,25 @@ final class SampledContributors {
     return new SampledSumBound(
         query,
         declared.noise(),
-        volume(inBytes, query.filter(), declared.mass(), declared::sampledMass),
-        volume(inBytes, Filter.ALL, whole, number -> wholes[number]));
+        volume(
+            inBytes,
+            query.filter(),
+            declared.mass(),
+            declared::sampledMass,
+            declared.unmatchedJumboBytes()),
+        volume(inBytes, Filter.ALL, whole, number -> wholes[number], 0));
+  }
+
+  /** Some of them, taken together. */
+  InputSampling samplingOf(DeviceSet some) {
+    return all.stream()
+        .filter(each -> some.contains(each.device()))
+        .map(each -> each.seal().sampling())
+        .reduce(InputSampling.NONE, InputSampling::plus);
   }
 
   /** What the sampling was, for the reason of a degraded answer. */
-  String describe(Query query) {
+  String describe(Query query, ErrorSummary declared) {
     DeviceSet behind = behind(query);
     InputSampling sampling = InputSampling.NONE;
     int coarsest = -1;
@@ -111,11 +124,15 @@ final class SampledContributors {
         coarsest,
         sampling.rate(),
         sampling.lostPackets(),
-        sampling.jumboBytes());
+        sampling.lessJumboBytes(declared.unmatchedJumboBytes()).jumboBytes());
   }
 
   private SampledVolume volume(
-      boolean inBytes, Filter filter, long mass, IntToLongFunction massOfStratum) {
+      boolean inBytes,
+      Filter filter,
+      long mass,
+      IntToLongFunction massOfStratum,
+      long unmatchedJumboBytes) {
     InputSampling sampling = InputSampling.NONE;
     int[] rates = new int[Stratum.LIMIT];
     double[] jumboBytes = new double[Stratum.LIMIT];
@@ -127,13 +144,16 @@ final class SampledContributors {
         jumboBytes[Stratum.numberOf(rate)] += (double) each.seal().sampling().jumboBytes();
       }
     }
+    sampling = sampling.lessJumboBytes(unmatchedJumboBytes);
     List<Stratum> strata = new ArrayList<>();
     long exact = mass;
     for (int number = 1; number < Stratum.LIMIT; number++) {
       if (rates[number] > 0) {
         strata.add(
             new Stratum(
-                rates[number], (double) massOfStratum.applyAsLong(number), jumboBytes[number]));
+                rates[number],
+                (double) massOfStratum.applyAsLong(number),
+                Math.min(jumboBytes[number], (double) sampling.jumboBytes())));
         exact = Math.max(0, exact - massOfStratum.applyAsLong(number));
       }
     }

@@ -76,6 +76,9 @@ final class RowScan {
         declared.addPairs(summary, device, sampling);
       } else if (summary != null) {
         declared.add(summary, device, senders.samplingRate(sender));
+        // No switch can speak for another's jumbo bytes.
+        declared.addUnmatchedJumboBytes(
+            Math.min(summary.unmatchedJumboBytes(), senders.jumboBytes(sender)));
       }
     }
   }

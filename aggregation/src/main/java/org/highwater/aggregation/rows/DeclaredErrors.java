@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  * the {@link Summary} of its last block. Safe for any thread.
  *
  * <pre>
- * one word     the sender, 1 bit if a summary follows, the level and start level, and the two
+ * one word     the sender, 2 bits for what follows, the level and start level, and the two
  *              threshold codes, or else the number of pairs
  * [3 words]    mass, slack and variance
+ * [1 word]     unmatched jumbo bytes
  * </pre>
  */
 public final class DeclaredErrors {
-  static final int MAX_WORDS = 4;
+  static final int MAX_WORDS = 5;
 
   private static final long HAS_SUMMARY = 1L << RowFormat.SENDER_BITS;
+  private static final long HAS_JUMBOS = HAS_SUMMARY << 1;
   private static final int LEVEL_SHIFT = 26;
   private static final int START_LEVEL_SHIFT = 37;
   private static final int LEVEL_MASK = (1 << 11) - 1;
@@ -75,11 +77,15 @@ public final class DeclaredErrors {
     words[at + 1] = summary.mass();
     words[at + 2] = summary.slack();
     words[at + 3] = Double.doubleToRawLongBits(summary.variance());
-    return MAX_WORDS;
+    if (summary.unmatchedJumboBytes() > 0) {
+      words[at] |= HAS_JUMBOS;
+      words[at + 4] = summary.unmatchedJumboBytes();
+    }
+    return lengthOf(words[at]);
   }
 
   private static int lengthOf(long first) {
-    return (first & HAS_SUMMARY) == 0 ? 1 : MAX_WORDS;
+    return (first & HAS_SUMMARY) == 0 ? 1 : (first & HAS_JUMBOS) == 0 ? MAX_WORDS - 1 : MAX_WORDS;
   }
 
   private static int senderOf(long first) {
@@ -160,7 +166,8 @@ public final class DeclaredErrors {
                   Double.longBitsToDouble(words[at + 3]),
                   (int) (first >>> RECORD_CODE_SHIFT) & 0xff,
                   (int) (first >>> EVICTION_CODE_SHIFT),
-                  (int) (first >>> START_LEVEL_SHIFT) & LEVEL_MASK));
+                  (int) (first >>> START_LEVEL_SHIFT) & LEVEL_MASK,
+                  (first & HAS_JUMBOS) == 0 ? 0 : words[at + 4]));
         }
       }
       position += at;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.highwater.aggregation.store.Contribution;
+import org.highwater.core.flow.InputSampling;
 
 /** The contributions that a merge counts, by the number that marks their rows. Immutable. */
 public final class Senders {
@@ -18,24 +19,24 @@ public final class Senders {
   /** The last stands for all that were decoded later. */
   private final int[] devices;
 
-  private final int[] samplingRates;
+  private final InputSampling[] inputs;
 
   /**
    * @param counted whole and decoded
    */
   public Senders(EpochRows rows, List<Contribution> counted) {
     devices = new int[2 + counted.stream().mapToInt(rows::senderOf).max().orElse(-1)];
-    samplingRates = new int[devices.length];
+    inputs = new InputSampling[devices.length];
     Arrays.fill(devices, LEFT_OUT);
     for (Contribution each : counted) {
       devices[rows.senderOf(each)] = each.device();
-      samplingRates[rows.senderOf(each)] = requireNonNull(each.seal()).samplingRate();
+      inputs[rows.senderOf(each)] = requireNonNull(each.seal()).sampling();
     }
   }
 
   private Senders() {
     devices = new int[] {0};
-    samplingRates = new int[0];
+    inputs = new InputSampling[0];
   }
 
   private Senders(Senders all, IntPredicate keepsSender) {
@@ -46,7 +47,7 @@ public final class Senders {
             all.devices[sender] != LEFT_OUT && keepsSender.test(sender)
                 ? all.devices[sender]
                 : LEFT_OUT);
-    samplingRates = all.samplingRates;
+    inputs = all.inputs;
   }
 
   /** Those whose switch passes the test. */
@@ -80,7 +81,12 @@ public final class Senders {
 
   /** The rate in the seal of a sender that is counted. */
   public int samplingRate(int sender) {
-    return samplingRates[sender];
+    return inputs[sender].rate();
+  }
+
+  /** The jumbo bytes in that seal. */
+  public long jumboBytes(int sender) {
+    return inputs[sender].jumboBytes();
   }
 
   /**

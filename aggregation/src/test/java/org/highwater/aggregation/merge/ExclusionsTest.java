@@ -178,6 +178,40 @@ class ExclusionsTest {
     assertThat(answer.sampled()).hasToString("" + ODD);
   }
 
+  private void reportJumbos(int device, int rate, long mass, long sealed, long unmatched) {
+    FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(device, frame));
+    frames.open(EPOCH);
+    frames.add(
+        ID,
+        new BlockBuilder(),
+        1,
+        new Summary(mass, 0, 0, 0, 0).withUnmatchedJumboBytes(unmatched));
+    InputSampling sampling = new InputSampling(rate, InputSampling.JUMBO_PACKET_BYTES, sealed, 0);
+    frames.seal(
+        new EpochTrailer(
+            1, 1, 0, 0, sampling, List.of(), catalog.plan().secrets().newest().version()));
+  }
+
+  /** Switch 0 has only jumbo packets. The odd one is so coarse that it is left out. */
+  private double epsilonBeside(int oddRate, long oddSealed, long oddUnmatched) {
+    start("'measure': 'bytes', 'threshold': {'absolute': 1e8}", 2, 0);
+    reportJumbos(0, 4, 1_000_000_000, 1_000_000_000, 0);
+    reportJumbos(ODD, oddRate, 0, oddSealed, oddUnmatched);
+    Answer answer = merge.merge().get(0);
+    assertThat(answer.leftOut().contains(ODD)).isEqualTo(oddRate > 4);
+    return answer.epsilon();
+  }
+
+  @Test
+  void aSwitchThatIsLeftOutTakesNoJumboBytesOffThoseThatStay() {
+    assertThat(epsilonBeside(65_536, 1L << 40, 1L << 40)).isEqualTo(epsilonBeside(65_536, 0, 0));
+  }
+
+  @Test
+  void aSwitchCannotDeclareAnothersJumboBytesToBeUnmatched() {
+    assertThat(epsilonBeside(4, 0, 1L << 40)).isEqualTo(epsilonBeside(4, 0, 0));
+  }
+
   @Test
   void aRevisionKeepsTheSwitchesOfTheAnswerBefore() {
     start(SHARE, 2);

@@ -35,6 +35,23 @@ public record InputSampling(int rate, int largestPacketBytes, long jumboBytes, l
   /** The switch saw every packet. */
   public static final InputSampling NONE = new InputSampling(1, 0, 0, 0);
 
+  /**
+   * Whether a record's own counts show a jumbo packet. A seal's {@code jumboBytes} include all such
+   * records, so a switch may take those off that do not pass a filter.
+   */
+  public static boolean showsJumbo(long packets, long bytes) {
+    return bytes > STANDARD_PACKET_BYTES * packets;
+  }
+
+  /** The same for the traffic of a filter, which so many of the jumbo bytes did not pass. */
+  public InputSampling lessJumboBytes(long unmatched) {
+    // A sum that has saturated no longer has all its parts.
+    return jumboBytes == Long.MAX_VALUE
+        ? this
+        : new InputSampling(
+            rate, largestPacketBytes, Math.max(0, jumboBytes - unmatched), lostPackets);
+  }
+
   public boolean isSampled() {
     return rate > 1;
   }

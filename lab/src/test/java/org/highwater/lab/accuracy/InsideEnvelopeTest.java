@@ -232,9 +232,6 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S-3901: a switch's jumbo bytes are charged to every query",
-      withExceptions = AssertionError.class)
   void anotherCustomersJumboFramesDegradeNothing() {
     assertThat(degradedBesideAGigabitInFramesOf(9_000)).isEmpty();
   }
@@ -612,7 +609,11 @@ class InsideEnvelopeTest {
     for (int id = 0; id < fleet; id++) {
       int device = id;
       meters.add(
-          new Meter(id, (unused, frame, last) -> merge.add(device, frame), random.split(), false));
+          new Meter(
+              id,
+              (unused, frame, last) -> merge.add(device, frame),
+              random.split(),
+              inputRate > 1));
     }
     run(calm, fleet);
     AdmissionPolicy policy = policyOnLastEpoch();

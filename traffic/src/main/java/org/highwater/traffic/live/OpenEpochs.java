@@ -71,7 +71,9 @@ public final class OpenEpochs {
   public boolean add(RecordBatch one, long timeMs, long packets, long bytes, int rate) {
     long epoch = Epochs.at(timeMs);
     long longestPacket = one.bytes[0] - SHORTEST_PACKET_BYTES * (one.packets[0] - 1);
-    boolean jumbo = rate > 1 && longestPacket > InputSampling.STANDARD_PACKET_BYTES;
+    boolean jumbo =
+        (rate > 1 && longestPacket > InputSampling.STANDARD_PACKET_BYTES)
+            || InputSampling.showsJumbo(packets, bytes);
     losses.record(epoch, rate, jumbo ? bytes : 0);
     held.add(timeMs, packets, bytes);
     boolean kept = buffer.offer(one, timeMs, packets, bytes, epoch > first);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * varint  measurement id / shards       varint  length of the rest
  * byte    flags                         varint  scale: a sum's quantum, or a sampling level
  * [varint mass] [varint slack] [varint deviation] [byte record threshold]
- * [byte eviction threshold] [varint start level]
+ * [byte eviction threshold] [varint start level + 1,024 × unmatched jumbo bytes]
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
  * [varint the first report that has no count, and varint how many in a row have none]
  * for each report, a packed key, then a varint count of quanta. Most counts are 1, and are left out
@@ -34,6 +34,9 @@ public final class Block {
   static final int START_LEVEL = 32;
   static final int EVICTION_THRESHOLD = 64;
   static final int ONES = 128;
+
+  /** The flags are used up, so from wire version 10 on, a second figure follows a level's bits. */
+  static final int LEVEL_BITS = 10;
 
   private final ByteSource section = new ByteSource(new byte[0]);
   private final ByteSource body = new ByteSource(new byte[0]);
@@ -98,9 +101,19 @@ public final class Block {
     double variance = (flags & ROUNDED_ONCE) != 0 ? roundedOnce(scale) : deviation * deviation;
     int recordThresholdCode = (flags & RECORD_THRESHOLD) != 0 ? body.oneByte() : 0;
     int evictionThresholdCode = (flags & EVICTION_THRESHOLD) != 0 ? body.oneByte() : 0;
-    int startLevel = (flags & START_LEVEL) != 0 ? body.varintUpTo(PairSampling.MAX_LEVEL) : 0;
+    long both = (flags & START_LEVEL) != 0 ? body.varint() : 0;
+    int startLevel = (int) (both & ((1 << LEVEL_BITS) - 1));
+    if (startLevel > PairSampling.MAX_LEVEL) {
+      throw new BadFrameException("a start level is too high");
+    }
     return new Summary(
-        mass, slack, variance, recordThresholdCode, evictionThresholdCode, startLevel);
+        mass,
+        slack,
+        variance,
+        recordThresholdCode,
+        evictionThresholdCode,
+        startLevel,
+        both >>> LEVEL_BITS);
   }
 
   /** Hoeffding's variance for rounding a count up or down to a multiple of the quantum. */

@@ -159,7 +159,8 @@ public final class BlockBuilder {
     flags |= summary.slack() > 0 ? Block.SLACK : 0;
     flags |= summary.recordThresholdCode() > 0 ? Block.RECORD_THRESHOLD : 0;
     flags |= summary.evictionThresholdCode() > 0 ? Block.EVICTION_THRESHOLD : 0;
-    flags |= summary.startLevel() > 0 ? Block.START_LEVEL : 0;
+    long both = summary.startLevel() | summary.unmatchedJumboBytes() << Block.LEVEL_BITS;
+    flags |= both > 0 ? Block.START_LEVEL : 0;
     head.oneByte(flags).varint(scale).varint(summary.mass());
     if ((flags & Block.SLACK) != 0) {
       head.varint(summary.slack());
@@ -174,7 +175,7 @@ public final class BlockBuilder {
       head.oneByte(summary.evictionThresholdCode());
     }
     if ((flags & Block.START_LEVEL) != 0) {
-      head.varint(summary.startLevel());
+      head.varint(both);
     }
   }
 }

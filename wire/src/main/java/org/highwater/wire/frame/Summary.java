@@ -16,6 +16,8 @@ package org.highwater.wire.frame;
  *     evicted counts
  * @param startLevel for a distinct count, the sampling level at which it began the epoch; for a
  *     sum, its {@link Strain}
+ * @param unmatchedJumboBytes of the jumbo bytes in the seal, at least so many did not pass the
+ *     filter of a sum of bytes
  */
 public record Summary(
     long mass,
@@ -23,7 +25,8 @@ public record Summary(
     double variance,
     int recordThresholdCode,
     int evictionThresholdCode,
-    int startLevel) {
+    int startLevel,
+    long unmatchedJumboBytes) {
   /** Of {@link #pairsACell}. A byte then reaches 6,900, in steps of 3.5%. */
   private static final double CODES_A_DOUBLING = 20;
 
@@ -49,7 +52,29 @@ public record Summary(
   @SuppressWarnings("EnumOrdinal")
   public Summary with(Strain strain) {
     return new Summary(
-        mass, slack, variance, recordThresholdCode, evictionThresholdCode, strain.ordinal());
+        mass,
+        slack,
+        variance,
+        recordThresholdCode,
+        evictionThresholdCode,
+        strain.ordinal(),
+        unmatchedJumboBytes);
+  }
+
+  public Summary withUnmatchedJumboBytes(long bytes) {
+    return new Summary(
+        mass, slack, variance, recordThresholdCode, evictionThresholdCode, startLevel, bytes);
+  }
+
+  /** From a switch that knows of no jumbo bytes outside the filter. */
+  public Summary(
+      long mass,
+      long slack,
+      double variance,
+      int recordThresholdCode,
+      int evictionThresholdCode,
+      int startLevel) {
+    this(mass, slack, variance, recordThresholdCode, evictionThresholdCode, startLevel, 0);
   }
 
   /** From a switch that sampled no evicted counts. */

@@ -1,6 +1,7 @@
 package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
@@ -239,12 +240,12 @@ public final class SumCounter {
   }
 
   /** Reports everything that is left, with each measurement's summary. */
-  public void close(SamplingThresholds thresholds) {
+  public void close(SamplingThresholds thresholds, ToLongFunction<SumSlot> unmatchedJumboBytes) {
     budget.holdEntries(evictor.counters());
     if (evictionPasses > 0) {
       evictor.absorbOnly();
     }
-    reports.close(thresholds, network.switches());
+    reports.close(thresholds, unmatchedJumboBytes, network.switches(), network.hasSampledInput());
     budget.holdEntries(0);
   }
 

@@ -3,6 +3,7 @@ package org.highwater.agent.count.sum;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.count.table.SumTable;
@@ -92,7 +93,7 @@ final class SumReports {
       quanta[slot] = words <= wordRoom ? quanta[slot] : 0;
       wordRoom -= quanta[slot] == 0 ? 0 : words;
     }
-    roundAndReport(quanta, null);
+    roundAndReport(quanta, null, _ -> 0);
     tables.forEach(table -> forgetReported(table, quanta));
   }
 
@@ -109,11 +110,16 @@ final class SumReports {
    * Reports everything that is held, coarsely enough to leave in time, with the summaries.
    *
    * @param switches in the fleet
+   * @param ofSamples whether the records are a router's samples
    */
-  void close(SamplingThresholds thresholds, int switches) {
+  void close(
+      SamplingThresholds thresholds,
+      ToLongFunction<SumSlot> unmatchedJumboBytes,
+      int switches,
+      boolean ofSamples) {
     boolean roomy =
         switches <= ErrorBudgetAllocator.SMALL_FLEET && reporter.room() > Budgets.CLOSING_BYTES / 2;
-    long[] quanta = closingQuanta(roomy ? FEW_ENTRIES : 0);
+    long[] quanta = roomy && ofSamples ? finestQuanta() : closingQuanta(roomy ? FEW_ENTRIES : 0);
     long least = (long) (LoadShedding.MIN_PART * Budgets.CLOSING_BYTES);
     long room = Math.max(least, reporter.ownRoom());
     long prompt =
@@ -130,7 +136,7 @@ final class SumReports {
     fit(quanta, late, bytes -> errorBudget.spareThoseInside(bytes) - last);
     fit(quanta, late, this::keepOverruns);
     fit(quanta, room + least, bytes -> Long.MAX_VALUE);
-    roundAndReport(quanta, thresholds);
+    roundAndReport(quanta, thresholds, unmatchedJumboBytes);
   }
 
   private void settleForEnvelopes(long[] quanta, long allowedBytes) {
@@ -194,6 +200,21 @@ final class SumReports {
       overrun += Math.max(0, bytes[slot] - reserved);
     }
     return overrun;
+  }
+
+  /**
+   * Rounds as few of the largest measurements as a prompt close allows. A router's sampling may
+   * need all of an epsilon, as when a share's traffic falls, and there are few entries just then.
+   */
+  private long[] finestQuanta() {
+    int most = IntStream.range(0, slots.length).map(tables::entriesOf).max().orElse(0);
+    for (int exactEntries = most; exactEntries > FEW_ENTRIES; exactEntries /= 2) {
+      long[] quanta = closingQuanta(exactEntries);
+      if (roughBytes(quanta) <= Budgets.PROMPT_CLOSING_BYTES) {
+        return quanta;
+      }
+    }
+    return closingQuanta(FEW_ENTRIES);
   }
 
   /**
@@ -264,7 +285,10 @@ final class SumReports {
    *
    * @param closing the last sampling thresholds, for the summaries; null before the close
    */
-  private void roundAndReport(long[] quanta, @Nullable SamplingThresholds closing) {
+  private void roundAndReport(
+      long[] quanta,
+      @Nullable SamplingThresholds closing,
+      ToLongFunction<SumSlot> unmatchedJumboBytes) {
     long[] lost = new long[slots.length];
     char[][] first = new char[tables.count()][];
     for (int i = 0; i < first.length; i++) {
@@ -278,12 +302,14 @@ final class SumReports {
         report(tables.get(i), first[i][slot] - 1, slot, quantum);
       }
       long mass = totals.matched(slots[slot]);
-      if (closing != null && mass > 0) {
+      long unmatched = unmatchedJumboBytes.applyAsLong(slots[slot]);
+      if (closing != null && (mass > 0 || unmatched > 0)) {
         int thresholdCode = closing.of(slot) > 1 ? LogScale.floor(closing.of(slot)) : 0;
         Summary summary =
             errorBudget
                 .summary(slot, mass, thresholdCode)
-                .with(errorBudget.strain(slot, closing.of(slot)));
+                .with(errorBudget.strain(slot, closing.of(slot)))
+                .withUnmatchedJumboBytes(unmatched);
         reporter.report(slots[slot].id(), block, quantum, summary);
       } else if (block.size() > 0) {
         reporter.report(slots[slot].id(), block, quantum, null);
