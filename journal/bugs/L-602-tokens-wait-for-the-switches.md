@@ -25,3 +25,6 @@ Waiting loses nothing, and publishing cannot be undone. `WrongClocksTest.oneRigh
 ## Later
 
 Since [authenticated receipts](../authenticated-receipts.md), the wait also holds if a few switches kept running, and the log does not start at all until one switch connects. With no switch left, the way out is a forced start.
+
+It was looked at again, and stays open. The marked test and `votersThatAllStartFastPublishNothingBeforeTheyHearMostSwitches`, with one fast switch and a power cut, give every running machine the same readings, and ask for opposite things.
+The kernel's word that its clock is synchronized was weighed as a third witness. A site whose time server is wrong has that word on every machine, which is the very case of K-23.

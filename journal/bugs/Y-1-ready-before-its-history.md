@@ -1,6 +1,6 @@
 # Y-1. A coordinator was ready before it had copied its history
 
-**Partly fixed;** [the rest is open](../../README.md#known-issues). `/readyz` waits for the steps that another coordinator may have.
+**Fixed.** `/readyz` waits for the steps that another coordinator may have.
 
 ## How it showed
 
@@ -20,10 +20,13 @@ After a start or a snapshot, the files that may have been missed are *owed*, and
 | Which files are owed? | Those that are absent, and their neighbours. | Owing all would keep every restart unready for 10 s a gigabyte. A file in the middle of a series is incomplete only by damage, which the full reading still finds. |
 | When is a file that nobody gave let go? | Once every other coordinator has replied without it. | Never letting go would leave all three unready for 400 days after a true loss. Letting go at once would call a coordinator ready while the only copy is on one that is restarting. |
 
-The cost is that a coordinator which has lost steps for good, and restarts while another is down, is not ready until that one is back or removed.
+At first that verdict was kept only in memory. So a coordinator which had lost steps for good, and restarted while another was down, was not ready until that one was back. The author of the fix noted that.
+The lost minutes are now noted beside their file, and go with each reply, so an emptied disk learns them too. They are still asked for, and the note goes if one turns up.
+A step that has never been asked of the coordinator that is down is still awaited, since that one may have the only copy.
 
 A coordinator that gave no reply is now asked last. It was asked first for every file, so a paused follower would have cost 5 s a file.
 
 ## Test
 
 `SeriesTest.anEmptiedCoordinatorIsNotReadyUntilItHasCopiedTheSeries` fails without the fix. `SeriesIT` no longer reads the series between two emptied disks, since a read has the steps copied.
+`stepsThatAreKnownToBeLostAreNotAwaitedFromACoordinatorThatIsDown` has the restart, the emptied disk and a later step of the same file.

@@ -12,4 +12,21 @@ Six other loops caught, logged and tried again, unseen by `status`. All of them 
 
 **Test.** `SeriesTest.aStepWithLongKeysIsCutToFitTheLogAndItsBoundsStayTrue` and `aSeriesThatCannotBeRolledUpHoldsUpNoOtherAndIsNamed`; `RepeatedFailuresTest`.
 
-**Cost.** Such a step's `unlisted_upper` rises, as it does beyond 50,000 keys. A series that cannot be rolled up still keeps everybody's panes on the disk until it can.
+**Cost.** Such a step's `unlisted_upper` rises, as it does beyond 50,000 keys.
+
+## A stuck series kept everybody's panes
+
+Panes and pooled steps are ordered by time, and go a file at a time. So a series that could not be rolled up kept every query's rows, until the disk was full. The author of the first fix noted that.
+
+Once a series is ten minutes behind, each tick now deletes the other queries' rows of that age, by a range on each side of its own (`StuckSeries`). Its own rows stay, so it can go on when its cause is mended. While no series is behind, nothing is written.
+
+| option | why not, by reasoning |
+| --- | --- |
+| Give up on the minute | It loses saved data, though the failure may pass or be fixed in a release. |
+| Move its rows to a table of their own | An earlier release cannot open a snapshot with another table. |
+| Order panes by query | Every deletion would rewrite files, on healthy clusters too. |
+
+**Test.** `SeriesTest.aSeriesThatCannotBeRolledUpKeepsItsOwnRowsAndNoOthers`, and `StoreTest.theRowsBesideSomeThatMustStayGiveTheirRoomBack`.
+In a longer run of the latter, 2,800 MB were written and the files had 227 MB, for 213 MB that had to stay.
+
+**Cost.** While a series is stuck, the files of panes are rewritten. The panes that the others still needed ten minutes after an outage stay until the stuck series goes on.

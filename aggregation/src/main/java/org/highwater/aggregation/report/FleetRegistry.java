@@ -395,6 +395,11 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
+  public long fewSwitchesAheadMs() {
+    return mesh.time().fewAheadMs();
+  }
+
+  @Override
   public boolean knowsClusterTime() {
     return mesh.time().isKnown();
   }

@@ -119,8 +119,7 @@ public final class ClusterTime {
   private volatile boolean hasHadProof;
   private volatile boolean hasHeardSwitches;
 
-  /** Half of the switches or fewer are heard, and their clocks are ahead of a sole voter's. */
-  private volatile boolean areFewAhead;
+  private volatile long fewAheadMs;
 
   public ClusterTime(String name, Clock clock) {
     this.name = name;
@@ -220,7 +219,15 @@ public final class ClusterTime {
    * thread.
    */
   public boolean hasHeardSwitches() {
-    return hasHeardSwitches && !areFewAhead;
+    return hasHeardSwitches && fewAheadMs == 0;
+  }
+
+  /**
+   * How far the switches are ahead of a sole voter, if half of them or fewer are heard; otherwise
+   * 0. Safe for any thread.
+   */
+  public long fewAheadMs() {
+    return fewAheadMs;
   }
 
   /** Whether the two witnesses also agree. Safe for any thread. */
@@ -294,7 +301,7 @@ public final class ClusterTime {
       ClockReadings.Builder readings =
           homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
       // A sole voter that has restarted would take those few for its witness.
-      if (switchesPassed.isKnown() && !areFewAhead) {
+      if (switchesPassed.isKnown() && fewAheadMs == 0) {
         readings.setPassedUnixMs(now + switchesPassed.get()).setPassedByFew(basis == Basis.FEW);
       }
       if (wasAskedForProof && isInTouch) {
@@ -320,7 +327,7 @@ public final class ClusterTime {
     }
     long byVoters = voters.reached(switchesPassed.orElse(voters.slowest()));
     long switchesAheadMs = 0;
-    boolean fewAhead = areFewAhead;
+    long nextFewAheadMs = fewAheadMs;
 
     int half = catalog.enrolled().size() / 2;
     boolean agreeHere = connectedSwitches.countNear(byVoters, AGREEMENT_MS) > half;
@@ -353,7 +360,7 @@ public final class ClusterTime {
             areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
       }
       switchesAheadMs = areMost ? median - passed : 0;
-      fewAhead = voters.seats() == 1 && !areMost && median > passed;
+      nextFewAheadMs = voters.seats() == 1 && !areMost ? median - passed : 0;
       wasConfirmed |= Math.abs(voters.reached(voters.slowest()) - median) <= AGREEMENT_MS;
     } else if (!switchesPassed.isKnown()) {
       // No switch can break a tie, so all the voters that are heard must agree.
@@ -368,7 +375,10 @@ public final class ClusterTime {
     set(
         areVotersAhead ? witness : byVoters,
         areVotersAhead ? byVoters - witness : -switchesAheadMs);
-    areFewAhead = fewAhead;
+    if (fewAheadMs == 0 && nextFewAheadMs != 0) {
+      LOG.warn("The few switches that are heard are {} ms ahead of the sole voter", nextFewAheadMs);
+    }
+    fewAheadMs = nextFewAheadMs;
     hasHeardSwitches = switchesPassed.isKnown();
     lacksSwitches = !hasHeardSwitches && !catalog.enrolled().isEmpty();
     if (hasHeardSwitches

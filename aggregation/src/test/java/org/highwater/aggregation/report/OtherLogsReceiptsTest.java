@@ -16,6 +16,7 @@ import org.highwater.wire.message.Upstream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OtherLogsReceiptsTest implements Receipts {
   private static final Receipt GENUINE = new Receipt(7, 1, 10, List.of(1L));
@@ -32,6 +33,20 @@ class OtherLogsReceiptsTest implements Receipts {
     show(cluster.hostile, GENUINE);
     assertThat(cluster.hostile.closed).isTrue();
     assertThat(isStopped).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "L-913: a stray copy's receipt is genuine, and so stops the log that it was copied from",
+      withExceptions = AssertionError.class)
+  void aLogThatHasBeenServingGoesOnThoughOneSwitchOnceWorkedForAStrayCopy() {
+    cluster.run(400);
+    cluster.installedSwitches = 2;
+    show(cluster.honest, latest());
+    show(cluster.hostile, latest());
+    show(cluster.hostile, GENUINE);
+    assertThat(isStopped).as("whether the log is stopped").isFalse();
   }
 
   /** L-913. */

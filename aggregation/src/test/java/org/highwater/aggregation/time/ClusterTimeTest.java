@@ -96,6 +96,7 @@ class ClusterTimeTest {
 
     assertThat(sole.isKnown()).isTrue();
     assertThat(sole.hasHeardSwitches()).isEqualTo(vouch);
+    assertThat(sole.fewAheadMs()).isEqualTo(aheadMs);
 
     ClusterTime restarted = new ClusterTime("a", Clock.of(nowMs::get));
     PeerHeartbeat.Builder question = PeerHeartbeat.newBuilder();

@@ -58,7 +58,9 @@ public final class Backfill {
 
   /**
    * For a coordinator that may have missed steps. The files that those would be in are checked
-   * first, and are owed until they are whole or every other coordinator has given what it has.
+   * first, and are owed until each step is here or lost. A step is lost once every other
+   * coordinator has replied without it, which is noted on disk and told to whoever asks for it
+   * later.
    */
   public void catchUp(HistoryState history, long nowMinute) {
     List<StepId> doubtful =
@@ -115,6 +117,8 @@ public final class Backfill {
     }
     boolean isWhole = false;
     boolean isSettled = false;
+    Set<Long> noted = files.lostIn(file);
+    Set<Long> lost = new HashSet<>(noted);
     try {
       Set<Long> present;
       try {
@@ -123,7 +127,7 @@ public final class Backfill {
         // The error may pass, so the file gives way only to a whole copy.
         List<StepId> wanted = keptIn(file, history, nowMinute);
         List<StoredStep> copies = new ArrayList<>();
-        isSettled = copy(wanted, copies::addAll);
+        isSettled = copy(wanted, lost, copies::addAll);
         if (copies.isEmpty() || !wanted.isEmpty()) {
           throw unreadable;
         }
@@ -136,9 +140,12 @@ public final class Backfill {
           wanted.add(step);
         }
       }
-      boolean haveAllReplied = copy(wanted, files::write);
+      isSettled = copy(wanted, lost, files::write);
       isWhole = wanted.isEmpty();
-      isSettled = isWhole || haveAllReplied;
+      lost.retainAll(minutesOf(wanted));
+      if (!lost.equals(noted)) {
+        files.noteLost(file, lost);
+      }
       return Optional.of(files.bytesOf(file));
     } finally {
       note(file, isWhole, isSettled);
@@ -166,25 +173,38 @@ public final class Backfill {
     void take(List<StoredStep> steps) throws IOException;
   }
 
-  /** Takes out of the list what the peers had. Returns false if a reply did not come. */
-  private boolean copy(List<StepId> wanted, Receiver receiver) throws IOException {
+  /**
+   * Takes out of the list what the peers had, and adds to the set the minutes that prove to be
+   * lost. Returns false if a peer that gave no reply may have one of the rest.
+   */
+  private boolean copy(List<StepId> wanted, Set<Long> lost, Receiver receiver) throws IOException {
     boolean haveAllReplied = true;
     for (Peer peer : wanted.isEmpty() ? List.<Peer>of() : peers.get()) {
-      haveAllReplied &= copy(wanted, peer, receiver);
+      haveAllReplied &= copy(wanted, lost, peer, receiver);
     }
-    return haveAllReplied;
+    if (haveAllReplied) {
+      lost.addAll(minutesOf(wanted));
+    }
+    return lost.containsAll(minutesOf(wanted));
   }
 
-  private boolean copy(List<StepId> wanted, Peer peer, Receiver receiver) throws IOException {
+  private static List<Long> minutesOf(List<StepId> steps) {
+    return steps.stream().map(StepId::getMinute).toList();
+  }
+
+  private boolean copy(List<StepId> wanted, Set<Long> lost, Peer peer, Receiver receiver)
+      throws IOException {
     while (!wanted.isEmpty()) {
       HistoryPage.Builder request = HistoryPage.newBuilder();
       wanted.forEach(step -> request.addSteps(StoredStep.newBuilder().setId(step)));
-      List<StoredStep> given;
+      HistoryPage reply;
       try {
-        given = HistoryPage.parseFrom(peer.ask(request.build().toByteArray())).getStepsList();
+        reply = HistoryPage.parseFrom(peer.ask(request.build().toByteArray()));
       } catch (IOException unreachable) {
         return false;
       }
+      List<StoredStep> given = reply.getStepsList();
+      lost.addAll(reply.getLostMinutesList());
       receiver.take(given);
       if (!wanted.removeAll(given.stream().map(StoredStep::getId).toList())) {
         break;
@@ -206,8 +226,9 @@ public final class Backfill {
             ? asked.toBuilder().clearSteps().build().toByteArray()
             : new byte[0];
       }
-      Map<Long, ByteString> present = files.read(StepFiles.fileOf(wanted.getFirst().getId()));
-      HistoryPage.Builder reply = HistoryPage.newBuilder();
+      StepId file = StepFiles.fileOf(wanted.getFirst().getId());
+      Map<Long, ByteString> present = files.read(file);
+      HistoryPage.Builder reply = HistoryPage.newBuilder().addAllLostMinutes(files.lostIn(file));
       int bytes = 0;
       for (StoredStep step : wanted) {
         ByteString content = present.get(step.getId().getMinute());

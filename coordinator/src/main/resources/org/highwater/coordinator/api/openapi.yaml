@@ -1938,7 +1938,7 @@ components:
           type: object
           description: This coordinator has every step of every series when both counts of files are 0.
           properties: {bytes: {type: integer}, unchecked_files: {type: integer}, lacking_files: {type: integer}}
-        troubles: {type: array, items: {type: string}, description: "A sentence for each work that keeps failing, and each fault of the series, at any coordinator in reach."}
+        troubles: {type: array, items: {type: string}, description: "A sentence for each work that keeps failing, and each fault of the series, at any coordinator in reach, and for clocks that keep a new cluster from beginning."}
         first_revisable_epoch: {type: integer, description: Earlier epochs get no more revisions.}
         newest_published_epoch: {type: [integer, "null"]}
         unpublished_epochs: {type: integer, description: Closed epochs since the oldest that lacks an answer.}

@@ -190,6 +190,32 @@ class NewClusterTest extends TwoNodes {
     }
   }
 
+  /** L-972. */
+  @Test
+  void aSoleVoterSaysThatTheFewSwitchesWhichItHearsAreAhead() {
+    fleet.fewSwitchesAheadMs = 25_000;
+    assertThat(a.get("/v1/status").json().path("troubles")).as("once it has begun").isEmpty();
+
+    fleet.knowsTime = false;
+    a.found();
+    assertThat(a.get("/readyz").text("detail")).contains("25000 ms ahead of the sole voter");
+  }
+
+  /** L-972. */
+  @Test
+  void theStatusOfARestoredSoleVoterNamesTheFewSwitchesThatAreAhead() throws IOException {
+    a.submit();
+    String backup = a.get("/v1/backup").raw().body();
+    fleet.hasHeardSwitchClocks = false;
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.log().leader = "fresh";
+      fresh.send(ADMIN, "POST", "/v1/restore", backup);
+      fleet.fewSwitchesAheadMs = 25_000;
+      assertThat(fresh.get("/v1/status").json().path("troubles").toString())
+          .contains("25000 ms ahead of the sole voter");
+    }
+  }
+
   /** The restore is what enrols the switches, so until then the sole voter is its own witness. */
   @Test
   void aBackupThatASoleFastClockRestoresThroughTheApiBeginsOnceThatIsPutRight() throws IOException {

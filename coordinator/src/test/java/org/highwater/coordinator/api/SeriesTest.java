@@ -39,6 +39,7 @@ import org.highwater.core.answer.SavedPane;
 import org.highwater.core.answer.StoredKey;
 import org.highwater.core.history.HistoryCost;
 import org.highwater.core.history.Point;
+import org.highwater.core.history.Resolution;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.json.SeriesJson;
 import org.highwater.core.json.SeriesTable;
@@ -442,6 +443,45 @@ class SeriesTest extends TwoNodes {
     emptyTheSecondDisk();
     await(() -> b.get("/readyz").status() == 200);
     assertThat(series(b, 60, "").status()).isEqualTo(503);
+  }
+
+  /** Y-1. */
+  @Test
+  void stepsThatAreKnownToBeLostAreNotAwaitedFromACoordinatorThatIsDown() throws IOException {
+    play(a, 90);
+    Backfill.Peer lacking = _ -> new byte[0];
+    Backfill.Peer down =
+        _ -> {
+          throw new IOException("down");
+        };
+    assertThat(startOn("disk", lacking, down).owedFiles()).isPositive();
+    assertThat(startOn("disk", lacking, lacking).owedFiles()).isZero();
+
+    Backfill restarted = startOn("disk", lacking, down);
+    assertThat(restarted.owedFiles()).isZero();
+    assertThat(restarted.lackingFiles()).isPositive();
+    assertThat(startOn("emptied", restarted::answer, down).owedFiles()).isZero();
+
+    play(a, 24);
+    assertThat(startOn("disk", lacking, down).owedFiles()).as("with later steps").isPositive();
+
+    Backfill found = new Backfill(a.backend.history().files(), List::of);
+    assertThat(startOn("disk", found::answer, down).lackingFiles()).isZero();
+    assertThat(DurableFiles.tree(directory.resolve("disk")))
+        .noneMatch(file -> file.toString().endsWith(".lost"));
+  }
+
+  /** As a coordinator that has started on that disk, and asked those peers once for each file. */
+  private Backfill startOn(String disk, Backfill.Peer... peers) throws IOException {
+    StepFiles files = new StepFiles(directory.resolve(disk), new UnwrittenSteps());
+    Backfill backfill = new Backfill(files, () -> List.of(peers));
+    HistoryState history = a.backend.state().history();
+    long nowMinute = a.backend.history().nowMinute();
+    backfill.catchUp(history, nowMinute);
+    while (backfill.uncheckedFiles() > 0) {
+      backfill.checkNext(history, nowMinute);
+    }
+    return backfill;
   }
 
   @Test
@@ -851,6 +891,31 @@ class SeriesTest extends TwoNodes {
     assertThat(points(a, 60)).hasSizeGreaterThan(2);
     assertThat(a.get("/v1/status").json().path("troubles").toString())
         .contains("the series of " + broken + " lack their newest points");
+  }
+
+  /** Y-3203. */
+  @Test
+  void aSeriesThatCannotBeRolledUpKeepsItsOwnRowsAndNoOthers() {
+    a.backend.history().close();
+    whenARollUpFails = (_, _) -> {};
+    id = a.send(Node.ADMIN, "POST", "/v1/queries", KEPT).text("id");
+    List<Long> stuckEpochs = new ArrayList<>();
+    for (int i = 0; i < 900; i++) {
+      play(a, 1);
+      long epoch = a.backend.state().firstUnpublishedEpoch(1);
+      if (epoch < Epochs.at(fleet.nowMs)) {
+        a.publish(List.of(answer(1, 7, epoch, 0, "0-14", Map.of())));
+        stuckEpochs.add(epoch);
+      }
+    }
+
+    ClusterState state = a.backend.state();
+    assertThat(stuckEpochs).allMatch(epoch -> state.answers().panes.readLast(1, epoch).isPresent());
+    assertThat(played.keySet())
+        .filteredOn(epoch -> state.answers().panes.readLast(2, epoch).isPresent())
+        .hasSizeBetween(120, 140);
+    assertThat(state.history().pooled(2, Resolution.MINUTE, startMs / MINUTE_MS + 1)).isEmpty();
+    assertThat(assertExact(points(a, 3_600), 3_600)).isGreaterThan(700);
   }
 
   @Test

@@ -46,6 +46,7 @@ final class StillFleet implements Fleet {
 
   volatile DeviceSet slow = DeviceSet.EMPTY;
   volatile boolean hasHeardSwitchClocks = true;
+  volatile long fewSwitchesAheadMs;
   final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
 
   @Override
@@ -158,6 +159,11 @@ final class StillFleet implements Fleet {
   @Override
   public long clockDisagreementMs() {
     return disagreementMs;
+  }
+
+  @Override
+  public long fewSwitchesAheadMs() {
+    return fewSwitchesAheadMs;
   }
 
   @Override

@@ -187,6 +187,11 @@ public interface Fleet {
     return voters > 1 || hasHeardSwitchClocks();
   }
 
+  /** How far a minority of the switches, which is all that is heard, is ahead of a sole voter. */
+  default long fewSwitchesAheadMs() {
+    return 0;
+  }
+
   /** How far most voters' clocks are ahead of most switches'; 0 while they agree. */
   default long clockDisagreementMs() {
     return 0;

@@ -195,6 +195,13 @@ public final class HistoryState {
         new Changes().dropBelow(Table.POOLED_STEPS, openEpoch / Resolution.EPOCHS_A_MINUTE));
   }
 
+  /** Call it when the finished epochs have moved on from the one to the other. */
+  public void dropBesideStuckSeries(List<StoredQuery> queries, long fromEpoch, long toEpoch) {
+    if (fromEpoch < toEpoch) {
+      store.write(StuckSeries.dropBeside(this, queries, fromEpoch, toEpoch));
+    }
+  }
+
   /** A lost cluster may have gone on with these runs, and its steps may be on some disks. */
   public void closeRuns() {
     all().forEach(series -> put(series.saved().toBuilder().setIsOpen(false).build()));

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +41,7 @@ public final class StepFiles {
   private static final int HEADER_BYTES = 2 * Integer.BYTES + Long.BYTES;
   private static final Pattern FOLDER =
       Pattern.compile("q(\\d{1,18})-(\\d{1,3})d-(\\p{XDigit}{16})");
-  private static final Pattern FILE = Pattern.compile("([0-2])-(\\d{1,18})");
+  private static final Pattern FILE = Pattern.compile("([0-2])-(\\d{1,18})(\\.lost)?");
 
   /**
    * @param end of the last intact record
@@ -161,6 +162,42 @@ public final class StepFiles {
     if (failure != null) {
       throw failure;
     }
+  }
+
+  /** The minutes of a file's steps that every coordinator was found to lack. None if in doubt. */
+  public Set<Long> lostIn(StepId file) {
+    ByteBuffer note;
+    try {
+      note = ByteBuffer.wrap(Files.readAllBytes(noteOfLossesIn(file)));
+    } catch (IOException absentOrUnreadable) {
+      return Set.of();
+    }
+    int bytes = note.capacity();
+    if (bytes % Long.BYTES != Integer.BYTES || note.getInt() != checksum(note.array(), 0, bytes)) {
+      return Set.of();
+    }
+    Set<Long> minutes = new HashSet<>();
+    while (note.hasRemaining()) {
+      minutes.add(note.getLong());
+    }
+    return minutes;
+  }
+
+  /** Replaces what {@link #lostIn} gives, durably. It is a CRC-32C, and then the minutes. */
+  public synchronized void noteLost(StepId file, Set<Long> minutes) throws IOException {
+    if (minutes.isEmpty()) {
+      Files.deleteIfExists(noteOfLossesIn(file));
+      return;
+    }
+    ByteBuffer note = ByteBuffer.allocate(Integer.BYTES + Long.BYTES * minutes.size()).putInt(0);
+    minutes.forEach(note::putLong);
+    note.putInt(0, checksum(note.array(), 0, note.capacity()));
+    DurableFiles.createDirectories(folderOf(file));
+    DurableFiles.write(noteOfLossesIn(file), note.array());
+  }
+
+  private Path noteOfLossesIn(StepId file) {
+    return Path.of(pathOf(file) + ".lost");
   }
 
   /** The files that could not be read since the last call. */

@@ -132,12 +132,14 @@ final class StateParts {
       return;
     }
     noteInstalled(tick.getNewSwitches());
+    long finalized = answers.finalizedBelowEpoch();
     answers.finalizeEpochs(
         queries.plan(),
         nowMs,
         tick,
         history.firstUnrolledEpoch(queries.all()),
         cluster.wireVersion());
+    history.dropBesideStuckSeries(queries.all(), finalized, answers.finalizedBelowEpoch());
     history.expire(queries.all(), answers.finalizedBelowEpoch());
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {

@@ -262,6 +262,9 @@ public final class Store implements Tables, AutoCloseable {
       for (Changes.Put put : changes.puts) {
         batch.put(db.family(put.table()), put.key(), put.value());
       }
+      for (Changes.DropRange range : changes.ranges) {
+        batch.deleteRange(db.family(range.table()), range.first(), range.end());
+      }
       db.rocks.write(db.unlogged, batch);
     }
     for (Changes.DropBelow drop : changes.drops) {

@@ -64,6 +64,28 @@ class StoreTest {
     }
   }
 
+  /** Y-3203. */
+  @Test
+  @Tag("slow")
+  void theRowsBesideSomeThatMustStayGiveTheirRoomBack() throws Exception {
+    try (Store store = open(directory)) {
+      for (int epoch = 0; epoch < 400; epoch++) {
+        writeEpoch(store, epoch);
+        if (epoch >= 40) {
+          store.write(new Changes().dropAllBut(Table.ANSWERS, epoch - 40, new long[] {1}));
+        }
+        // Of 400 MB written, 63 are kept. Files are rewritten in the background.
+        while (store.sizeOnDisk() > 130 * MB) {
+          Thread.sleep(10);
+        }
+      }
+      assertThat(store.get(Table.ANSWERS, Keys.of(300, 0))).isNull();
+      assertThat(store.get(Table.ANSWERS, Keys.of(300, 1))).isEqualTo(value(300, 1));
+      assertThat(store.get(Table.ANSWERS, Keys.of(300, 2))).isNull();
+      assertThat(store.get(Table.ANSWERS, Keys.of(360, 0))).isEqualTo(value(360, 0));
+    }
+  }
+
   @Test
   @Tag("slow")
   void aFullDiskIsReportedAndOutlastedWithNothingLost() throws Exception {

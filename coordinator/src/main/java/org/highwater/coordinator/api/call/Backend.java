@@ -96,7 +96,18 @@ public record Backend(
             () ->
                 Optional.of(
                         "waiting for the voters' and the switches' clocks to agree on when this cluster begins. If half of the switches are gone, run \"highwater devices retire\" for those. New ones must be enrolled")
-                    .filter(why -> !state.isInService()));
+                    .filter(why -> !state.isInService())
+                    .map(why -> why + clockThatHoldsUpTheBegin().map(". Now "::concat).orElse("")));
+  }
+
+  /** Why a sole voter's new cluster does not begin, if the switches that it hears contradict it. */
+  public Optional<String> clockThatHoldsUpTheBegin() {
+    long aheadMs = fleet.fewSwitchesAheadMs();
+    return aheadMs == 0 || !state.awaitsBegin()
+        ? Optional.empty()
+        : Optional.of(
+            "the few switches that are heard are %d ms ahead of the sole voter, so this cluster cannot begin: set the wrong clocks, or start most switches"
+                .formatted(aheadMs));
   }
 
   /** Why a load balancer should pass this node over: it is behind, or can see nothing published. */

@@ -150,7 +150,9 @@ public final class Health {
         .put("bytes", backend.history().bytes())
         .put("unchecked_files", backend.history().uncheckedFiles())
         .put("lacking_files", backend.history().lackingFiles());
-    backend.history().troubles().forEach(json.putArray("troubles")::add);
+    ArrayNode troubles = json.putArray("troubles");
+    backend.clockThatHoldsUpTheBegin().ifPresent(troubles::add);
+    backend.history().troubles().forEach(troubles::add);
     addCoordinators(json.putArray("coordinators"), catalog);
     addSites(json.putArray("sites"), Site.allOf(catalog, backend.fleet(), devices));
     return Reply.json(
