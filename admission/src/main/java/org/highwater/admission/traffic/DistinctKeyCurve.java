@@ -12,7 +12,8 @@ import java.util.Arrays;
  *
  * <p>Up to the sample's size the curve is the sample's own (rarefaction). Beyond, it follows Heaps'
  * law, with the exponent that the Good-Turing estimate gives at the sample's end. That is exact for
- * Zipf's law, and too high, never too low, once a fixed set of keys runs out.
+ * Zipf's law, and too high once a fixed set of keys runs out. It is too low for a mixture of keys
+ * that repeat and keys that come once, so no envelope rests on it alone ({@link MatchingPairs}).
  */
 public final class DistinctKeyCurve {
   /**

@@ -3,9 +3,7 @@ package org.highwater.admission.traffic;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,12 +34,6 @@ public final class FilteredTraffic {
   private static final double DOUBTFUL_PART = 0.25;
   private static final int FEW_ROWS = 100;
   private static final double REPEATS_MARGIN = 1.2;
-
-  /**
-   * A pair can have many flows, but a filter can pick those that have one. Dividing by no more than
-   * this keeps the envelope above the traffic even then, at the default headroom.
-   */
-  private static final double MAX_FLOWS_A_PAIR = 2;
 
   // The next six were chosen so that under 1% of the mix's envelopes are below the next epoch's
   // traffic on each of six workloads. `lab study coverage` measures that, and
@@ -76,9 +68,6 @@ public final class FilteredTraffic {
   /** So many rows of like sizes give a part to within a seventh. */
   private static final int TELLING_ROWS = 50;
 
-  private static final int ACK = 0x10;
-  private static final int SYN_RST_ACK = 0x16;
-
   /** A bare TCP segment over IPv4. */
   static final double FLOOD_PACKET_BYTES = 40;
 
@@ -89,6 +78,9 @@ public final class FilteredTraffic {
 
   /** By how many of their standard errors they may be too few. */
   private final double standardErrors;
+
+  /** Null for a sum. */
+  private final @Nullable MatchingPairs pairs;
 
   final TrafficSample sample;
 
@@ -264,20 +256,14 @@ public final class FilteredTraffic {
                   .toList(),
               lists,
               1);
-      DistinctKeyCurve curve = new DistinctKeyCurve(sample, rows, pair, v6Share);
-      Optional<Matches> addressPairs =
-          unfiltered || !pair.isAddressesOnly()
-              ? Optional.empty()
-              : MatchingAddressPairs.of(snapshot, filter);
-      mass =
-          addressPairs
-              .map(known -> pairsAmong(known.highest(), rows, curve))
-              .orElseGet(() -> pairs(pair, filter, rows, curve));
-      estimated = addressPairs.orElse(matches);
-      errors = addressPairs.isPresent() ? ERRORS_OF_PAIRS : ERRORS_OF_FLOWS;
+      pairs = new MatchingPairs(snapshot, filter, pair, selectivity, rows, matches, v6Share);
+      mass = pairs.likely();
+      estimated = pairs.addressPairs.orElse(matches);
+      errors = pairs.addressPairs.isPresent() ? ERRORS_OF_PAIRS : ERRORS_OF_FLOWS;
       massSums = new double[mass.length];
       Arrays.setAll(massSums, at -> mass[at] * multiplicity[at]);
     } else {
+      pairs = null;
       estimated = matches;
       weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
       SwitchFigure everywhere = inBytes ? snapshot.switchBytes : snapshot.switchPackets;
@@ -409,6 +395,11 @@ public final class FilteredTraffic {
       most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
       mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
     }
+    if (pairs != null) {
+      EpochSample.Amount ceiling = pairs.ceiling();
+      most = Math.max(most, ceiling.total());
+      mostAtOne = Math.max(mostAtOne, ceiling.busiest());
+    }
     most = Math.max(most, growth * shown.total());
     mostAtOne = Math.max(mostAtOne, growth * shown.busiest());
     return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
@@ -491,58 +482,6 @@ public final class FilteredTraffic {
   /** How far this traffic could grow, keeping its shape, and stay inside the envelope. */
   public double growthWithin(Envelope envelope) {
     return total > 0 ? Math.min(envelope.total() / total, envelope.busiestSwitch() / busiest) : 1;
-  }
-
-  /** Prefixes of the addresses make fewer pairs. */
-  private double[] pairsAmong(double[] addressPairs, int[] rows, DistinctKeyCurve curve) {
-    DistinctKeyCurve ofAddresses =
-        new DistinctKeyCurve(sample, rows, KeyFields.ADDRESS_PAIR, v6Share);
-    double[] pairs = new double[addressPairs.length];
-    for (int at = 0; at < pairs.length; at++) {
-      double flowsAt = Math.max(1, draws[at]);
-      pairs[at] =
-          addressPairs[at] * Math.min(1, curve.keysIn(flowsAt) / ofAddresses.keysIn(flowsAt));
-    }
-    return pairs;
-  }
-
-  private double[] pairs(KeyFields pair, Filter filter, int[] rows, DistinctKeyCurve curve) {
-    boolean addressesOnly = pair.isAddressesOnly();
-    // A pair's flows differ in ports and in flags, which are taken to count alike.
-    double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
-    double lone = partOfRows(rows, FilteredTraffic::hasNoPortOfItsOwn);
-    double inSessions = alike == 1 ? partOfRows(rows, FilteredTraffic::isInTcpSession) : 0;
-    double[] pairs = new double[draws.length];
-    for (int at = 0; at < pairs.length; at++) {
-      double most = addressesOnly ? snapshot.addressPairs[at] : snapshot.flows[at];
-      double estimate = curve.keysIn(draws[at]) * snapshot.pairCorrection[at];
-      double flowsAPair = snapshot.flows[at] / Math.max(1, snapshot.addressPairs[at]);
-      double repeats = Math.pow(Math.max(1, Math.min(MAX_FLOWS_A_PAIR, flowsAPair)), alike);
-      double aFlow =
-          lone + inSessions / Math.max(1, flowsAPair) + (1 - lone - inSessions) / repeats;
-      pairs[at] = Math.min(most, Math.min(draws[at] * aFlow, estimate));
-    }
-    return pairs;
-  }
-
-  /** As in ICMP or a tunnel. Its pair has no other such flow. */
-  private static boolean hasNoPortOfItsOwn(long header) {
-    return Header.srcPort(header) == Header.dstPort(header);
-  }
-
-  /** Each set of flags is a flow, so its pair has at least as many flows as the average one. */
-  private static boolean isInTcpSession(long header) {
-    return (Header.tcpFlags(header) & SYN_RST_ACK) == ACK && !hasNoPortOfItsOwn(header);
-  }
-
-  private double partOfRows(int[] rows, LongPredicate ofHeader) {
-    int stride = 1 + rows.length / ENOUGH_ROWS;
-    double passing = 0;
-    double looked = 0;
-    for (int i = 0; i < rows.length; i += stride, looked++) {
-      passing += ofHeader.test(sample.header[rows[i]]) ? 1 : 0;
-    }
-    return passing / Math.max(1, looked);
   }
 
   private static boolean isMostOf(SwitchFigure whole, double[] parts) {

@@ -13,7 +13,6 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The envelope of a distinct count of a customer's visitors, who open one connection each. */
 class MixedTrafficTest {
@@ -32,9 +31,6 @@ class MixedTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S-3902: a filter's flows are divided by the whole switch's flows for each pair",
-      withExceptions = AssertionError.class)
   void itCoversThemBesideAScanOfOtherHostsPorts() {
     Supplier<SampledRecord> probe =
         () ->
@@ -44,9 +40,6 @@ class MixedTrafficTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S-3903: keys that are seen once are taken to grow as slowly as the repeated ones",
-      withExceptions = AssertionError.class)
   void itCoversThemBesideHostsWithManyConnections() {
     Supplier<SampledRecord> connection =
         () -> {
