@@ -3,6 +3,8 @@
 **Outcome.** Under steady traffic a request no longer waits for statistics, or for a few slow switches, and pricing the mix takes a quarter of the time. **The targets of 3 s for the 500, 300 ms for one, and 10 s for the 500 one by one were not shown to be met.**
 Every figure here is from a 32-core VM that other work kept at a load of 50 to 130, and is one run.
 
+Requests have since been made to wait for statistics again ([Q-1404](bugs/Q-1404-an-unnoticed-flood-is-not-waited-for.md)).
+
 ## The problem
 
 With 4,000 real switches on many machines, the mix took 16.5 s to admit, and one submission 7.7 s at the p99. Every coordinator also decoded 10.5 MB of statistics an epoch, and refreshed its model.

@@ -1,6 +1,6 @@
 # G-971. A revocation in a quiet hour lowered a promised envelope
 
-**Partly fixed;** [the rest is open](../../README.md#known-issues). A query that is priced afresh after a revocation keeps at least the envelope that it was admitted with.
+**Fixed.** Only the revocation of a switch that made implausible claims has queries priced afresh, and each keeps at least the envelope that it was admitted with.
 
 ## How it showed
 
@@ -14,3 +14,13 @@ The leader's proposal names the first envelope as a floor, and admission prices 
 ## Test
 
 `RevokedClaimsTest.aRevocationInAQuietHourLeavesTheEnvelopeThatWasStatedAtAdmission` got a tenth of the stated envelope without the fix.
+
+## Routine revocations
+
+A model that compared the promises with the code found the rest: any revocation, even of an unused certificate, took back a growth of over four times. `RevokedClaims` counted revocations, and did not ask whose they were.
+
+It now remembers the certificates under which switches were named as implausible, and acts only when one of those is revoked. Deleting it was the other option, which would leave a thief's room taken until every owner has edited a query.
+
+That costs two things. Growth from a thief's *plausible* claims now stays, as a real flood's does. And the memory is each coordinator's own, so a leader that has restarted since the last false claim takes nothing back.
+
+`RevokedClaimsTest.anEnvelopeDoesNotShrinkWhenAnUnusedOrHonestCertificateIsRevoked` was marked, and passes. The other two tests now revoke a liar's certificate, and assert what they did.

@@ -1,6 +1,6 @@
 # Q-1404. A request just after the close can miss a flood that no switch noticed
 
-**Open.**
+**Fixed.** A request waits for the last closed epoch's statistics.
 
 ## How it showed
 
@@ -12,12 +12,16 @@ Its envelope was below the flood in two cases:
 
 Such a request comes in the 1.5 s after the flood's first close, so it is a program's and not a person's. Answers stay true to their stated bounds.
 
-## Why it is left
+## Cause and fix
 
-Only waiting for every epoch's statistics closes it. That would hold a third of all requests for up to 1.5 s, as [the design](../submissions-do-not-wait.md) says.
-The contract allows 2% of envelopes to be too low, and the mix stays well under that. A client that submits only in this moment, and only on such floods, does not.
-To wait always, have `UnchangedTraffic.holdsFor` return false.
+Admission guessed from switches' forecasts, with three thresholds, whether the last epoch was like the one before. No forecast can tell of an epoch's last moment, and the contract's 2% is of whichever requests a client makes. So the guess is deleted, with the coordinators' record of forecasts.
+Switches still send forecasts, which get the plan priced for a storm before its first epoch closes.
+
+## Cost
+
+Statistics leave a switch 0.7 to 1.3 s after the close. A request in that time, about one in three, waits for them and for a refresh, which takes 0.1 s for 50 switches and 0.5 s for 4,000. In the epoch after a switch dies, requests wait until 3 s after the close.
+These waits were reasoned, and not timed on real processes. [The design that this undoes](../submissions-do-not-wait.md) has the alternatives. Sending a small fleet's statistics sooner would shorten the wait, and was not tried.
 
 ## Test
 
-Two marked tests in `FloodOnKnownPortTest`.
+Two tests of `FloodOnKnownPortTest` were marked, and pass. `JustClosedEpochTest` had a test that a request does not wait under steady traffic, and two of when it does. One test that it always waits replaces the three.

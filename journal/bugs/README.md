@@ -797,6 +797,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Q-1401](Q-1401-first-prices-were-noisy.md). A plan that fits was sometimes refused after the switches' first epoch
 - [Q-1402](Q-1402-absolute-threshold-on-idle-samples.md). On idle sampled input, no share can be promised
 - [Q-1403](Q-1403-statistics-were-not-waited-for.md). A request did not wait for the statistics that it was meant to wait for
+- [S-3902](S-3902-pairs-beside-a-port-scan.md). A distinct count's envelope was far below its traffic on a mixture
+- [S-3903](S-3903-pairs-beside-busy-hosts.md). Keys that come once were taken to grow as slowly as those that repeat
 - [Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md). A request just after the close can miss a flood that no switch noticed
 - [Q-1405](Q-1405-statistics-that-had-come-were-not-used.md). A request did not use statistics that had already come
 - [Q-1701](Q-1701-offer-at-the-edge-of-the-links.md). An offered threshold was refused a moment later

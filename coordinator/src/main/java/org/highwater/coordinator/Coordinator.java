@@ -216,7 +216,7 @@ public final class Coordinator implements AutoCloseable {
     owned(new PeriodicGc());
     CertificateMeters.register(config, metrics);
 
-    RevokedClaims revokedClaims = new RevokedClaims(state, admission);
+    RevokedClaims revokedClaims = new RevokedClaims(state, admission, reports.fleet());
     Runnable followTraffic =
         () -> {
           long epoch = Epochs.at(clusterTimeMs());

@@ -37,7 +37,6 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Clock;
@@ -127,12 +126,6 @@ public final class Admission implements AutoCloseable {
 
   private volatile long neededMs = nowMs();
 
-  /**
-   * The last epoch whose statistics were all in when the present run of requests began. Only during
-   * a run are statistics taken in as soon as they have come, so its first requests wait for that.
-   */
-  private volatile long toldBeforeRequests;
-
   /** Whether the snapshot is left to age, since nothing here has lately needed it. */
   private volatile boolean standsBy;
 
@@ -194,18 +187,18 @@ public final class Admission implements AutoCloseable {
 
   /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
   public boolean awaitSnapshot() {
-    noteRequest();
+    requestedMs = nowMs();
     return hasSnapshot()
         || trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
   }
 
   /**
-   * Completes once the snapshot can give these filters envelopes that cover the last closed epoch,
-   * or once that epoch's statistics are overdue. The epoch before will do, unless the traffic may
-   * have changed. Without any snapshot, {@link #awaitSnapshot} waits in its place.
+   * Completes once the snapshot has the last closed epoch, which an envelope must cover, or once
+   * that epoch's statistics are overdue. Nothing sooner can tell: a flood may begin in an epoch's
+   * last moment. Without any snapshot, {@link #awaitSnapshot} waits in its place.
    */
-  public CompletableFuture<?> whenTrafficIsKnown(List<Filter> filters) {
-    noteRequest();
+  public CompletableFuture<?> whenTrafficIsKnown() {
+    requestedMs = nowMs();
     boolean awaitsFirstSnapshot = !standsBy && !trust.holds();
     neededMs = requestedMs;
     long askedMs = fleet.clusterTimeMs();
@@ -213,25 +206,10 @@ public final class Admission implements AutoCloseable {
     if (!expectsNews || awaitsFirstSnapshot || isCovered(closed)) {
       return CompletableFuture.completedFuture(true);
     }
-    long wanted =
-        policy.standsForNextEpoch(filters, fleet.forecastsOf(closed), catalog.get())
-            ? Math.clamp(toldBeforeRequests, closed - 1, closed)
-            : closed;
-    if (isCovered(wanted)) {
-      return CompletableFuture.completedFuture(true);
-    }
     CompletableFuture<Boolean> known = new CompletableFuture<>();
-    waiting.add(new Waiting(wanted, known));
+    waiting.add(new Waiting(closed, known));
     long untilToldMs = Math.max(0, Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS - askedMs);
     return known.completeOnTimeout(false, untilToldMs + LONGEST_REFRESH_MS, TimeUnit.MILLISECONDS);
-  }
-
-  private void noteRequest() {
-    long nowMs = nowMs();
-    if (nowMs - requestedMs >= demandMs) {
-      toldBeforeRequests = lastToldEpoch(fleet.recentStats(), fleet.clusterTimeMs());
-    }
-    requestedMs = nowMs;
   }
 
   /** A snapshot from a time that has since been set back covers nothing. */

@@ -23,7 +23,6 @@ import org.highwater.admission.traffic.FilteredTrafficCache;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
-import org.highwater.admission.traffic.UnchangedTraffic;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
@@ -33,14 +32,12 @@ import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.budget.Offers;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.catalog.Fleet.Forecast;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
-import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.jspecify.annotations.Nullable;
@@ -170,13 +167,6 @@ public final class AdmissionPolicy {
     Reservations standing = standing(catalog);
     queries.subList(0, Math.min(queries.size(), FilteredTrafficCache.KEPT)).parallelStream()
         .forEach(query -> standing.matching(Planner.measurementFor(query, -1, Plan.NONE)));
-  }
-
-  /** As {@link UnchangedTraffic#holdsFor}. */
-  public boolean standsForNextEpoch(
-      List<Filter> filters, List<Forecast> forecasts, Catalog catalog) {
-    return UnchangedTraffic.holdsFor(
-        filters, new FilteredTrafficCache(standing(catalog).snapshot), catalog.plan(), forecasts);
   }
 
   /** A new query, from a caller without a quota. */

@@ -63,11 +63,6 @@ public final class FilteredTrafficCache {
     return matching;
   }
 
-  /** How many of the sampled records pass the filter, at whichever switch. */
-  public int sampledRecords(Filter filter, Plan plan) {
-    return snapshot.recordSample.select(filter, listsOf(filter, plan)).length;
-  }
-
   private Map<String, PrefixList> listsOf(Filter filter, Plan plan) {
     Map<String, PrefixList> lists = new HashMap<>();
     for (String name : filter.listNames()) {

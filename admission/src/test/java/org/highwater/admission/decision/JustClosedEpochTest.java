@@ -9,13 +9,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.QueryJson;
-import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
@@ -40,52 +38,32 @@ class JustClosedEpochTest implements Fleet {
   private final Catalog catalog =
       new TestNetwork(AdmissionSettings.withHeadroom(2), SWITCHES).catalog();
   private final List<TrafficStats> told = new CopyOnWriteArrayList<>();
-  private final List<Forecast> forecasts = new CopyOnWriteArrayList<>();
   private volatile long nowMs = Epochs.closeMs(EPOCH) - 100;
 
   @Test
-  void itsEnvelopeCoversAFloodThatSwitchesForetoldWithoutSamples() throws Exception {
+  void itsEnvelopeCoversAFloodOnAKnownPort() throws Exception {
     try (Admission admission = readyBeforeTheClose(1)) {
-      IntStream.range(0, SWITCHES / 20).forEach(id -> foretell(id, PACKETS));
-
       assertThat(envelopeOnceTold(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
     }
   }
 
   @Test
-  void itsEnvelopeCoversAFloodOnANewPortThatNoSwitchForetold() throws Exception {
+  void itsEnvelopeCoversAFloodOnANewPort() throws Exception {
     try (Admission admission = readyBeforeTheClose(0)) {
       assertThat(envelopeOnceTold(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
     }
   }
 
   @Test
-  void itDoesNotWaitWhileTheTrafficIsSteadyButForLightSwitchesBursts() {
+  void itWaitsForTheEpochsStatisticsAndTheNextRequestDoesNot() throws Exception {
     try (Admission admission = readyBeforeTheClose(1)) {
-      foretell(5, PACKETS);
-      IntStream.range(10, 90)
-          .forEach(id -> forecasts.add(new Forecast(id, EPOCH, PACKETS, 100 * PACKETS, false)));
+      Future<?> known = admission.whenTrafficIsKnown();
+      assertThat(known).isNotDone();
 
-      assertThat(admission.whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))).isDone();
-    }
-  }
+      tell(EPOCH, 1);
 
-  @Test
-  void itWaitsForASwitchThatHasBecomeTheBusiest() {
-    try (Admission admission = readyBeforeTheClose(1)) {
-      foretell(5, 3 * PACKETS);
-
-      assertThat(admission.whenTrafficIsKnown(List.of(Filter.ALL))).isNotDone();
-    }
-  }
-
-  @Test
-  void itWaitsForAChangedSwitchThatItsFilterNames() {
-    try (Admission admission = readyBeforeTheClose(1)) {
-      foretell(5, PACKETS);
-      Filter named = Filter.ALL.withoutDevices(DeviceSet.parse("6-799")).orElseThrow();
-
-      assertThat(admission.whenTrafficIsKnown(List.of(named))).isNotDone();
+      assertThat(known.get()).isEqualTo(true);
+      assertThat(admission.whenTrafficIsKnown()).isDone();
     }
   }
 
@@ -101,7 +79,7 @@ class JustClosedEpochTest implements Fleet {
       Thread.sleep(500);
       assertThat(admission.capacity(catalog).epoch()).isEqualTo(EPOCH - 1);
 
-      assertThat(admission.whenTrafficIsKnown(List.of(ON_THE_PORT.filter())).get()).isEqualTo(true);
+      assertThat(admission.whenTrafficIsKnown().get()).isEqualTo(true);
 
       assertThat(admission.awaitSnapshot()).isTrue();
       assertThat(envelopeNow(admission)).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);
@@ -121,9 +99,7 @@ class JustClosedEpochTest implements Fleet {
   /** Of a request that comes before the statistics of the flood. */
   private double envelopeOnceTold(Admission admission) throws Exception {
     Future<Double> envelope =
-        admission
-            .whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))
-            .thenApply(known -> envelopeNow(admission));
+        admission.whenTrafficIsKnown().thenApply(known -> envelopeNow(admission));
     // Admission looks several times meanwhile, and must not take the old statistics for the new.
     Thread.sleep(400);
     tell(EPOCH, 7);
@@ -132,15 +108,6 @@ class JustClosedEpochTest implements Fleet {
 
   private double envelopeNow(Admission admission) {
     return admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total();
-  }
-
-  private void foretell(int device, long packets) {
-    forecasts.add(new Forecast(device, EPOCH, packets, 100 * packets, true));
-  }
-
-  @Override
-  public List<Forecast> forecastsOf(long epoch) {
-    return forecasts.stream().filter(one -> one.epoch() == epoch).toList();
   }
 
   private void tell(long epoch, int rowsOnThePort) {

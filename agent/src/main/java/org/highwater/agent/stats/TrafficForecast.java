@@ -12,11 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A statistics message ahead of time, scaled up from the first moments of traffic. A switch that
  * has just started, or was idle, would otherwise be unknown to admission for up to two epochs. One
  * whose traffic surges sends a forecast too, so that admission knows of a storm before its first
- * epoch has closed. That epoch's traffic is what the next query's envelope must cover. So does one
- * whose {@link TrafficMix} shifts.
- *
- * <p>Admission relies on that: while no switch has sent a forecast of an epoch, a request does not
- * wait for that epoch's statistics.
+ * epoch has closed. So does one whose {@link TrafficMix} shifts.
  */
 public final class TrafficForecast {
   /**

@@ -3,6 +3,7 @@ package org.highwater.aggregation.report;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -380,8 +381,8 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
-  public List<Forecast> forecastsOf(long epoch) {
-    return recentStats.forecastsOf(epoch);
+  public Optional<BigInteger> certificateOf(int device) {
+    return recentStats.certificateOf(device);
   }
 
   @Override

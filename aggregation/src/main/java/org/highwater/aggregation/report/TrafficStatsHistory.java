@@ -11,12 +11,12 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.catalog.Fleet.Forecast;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
@@ -71,7 +71,6 @@ final class TrafficStatsHistory {
 
   private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
   private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
-  private final Map<Integer, Forecast> lastForecasts = new ConcurrentHashMap<>();
   private final BitSet heardSwitches = new BitSet();
 
   /**
@@ -108,14 +107,6 @@ final class TrafficStatsHistory {
       before = Heard.NOTHING;
     }
     if (stats.getForecast()) {
-      lastForecasts.put(
-          stats.getDevice(),
-          new Forecast(
-              stats.getDevice(),
-              stats.getEpoch(),
-              stats.getPackets(),
-              stats.getBytes(),
-              stats.getReshaped()));
       put(stats.getDevice(), Heard.of(before.sealed, before.last, stats));
     } else if (before.sealed.stream().noneMatch(one -> one.epoch() == stats.getEpoch())) {
       int size = before.sealed.size();
@@ -221,7 +212,6 @@ final class TrafficStatsHistory {
     bySwitch.keySet().removeIf(device -> !enrolled.contains(device));
     clockOffsetsMs.keySet().removeIf(device -> !enrolled.contains(device));
     bySwitch.values().removeIf(heard -> isRevoked(heard.serial()));
-    lastForecasts.keySet().retainAll(bySwitch.keySet());
     waitsMs.keySet().retainAll(bySwitch.keySet());
     heardSwitches.clear();
     bySwitch.keySet().forEach(heardSwitches::set);
@@ -241,9 +231,11 @@ final class TrafficStatsHistory {
     return recentIn(epoch).stream().mapToObj(device -> of(device).newest());
   }
 
-  /** As {@link org.highwater.core.catalog.Fleet#forecastsOf}. */
-  List<Forecast> forecastsOf(long epoch) {
-    return lastForecasts.values().stream().filter(one -> one.epoch() == epoch).toList();
+  /** As {@link org.highwater.core.catalog.Fleet#certificateOf}. */
+  Optional<BigInteger> certificateOf(int device) {
+    return Optional.of(of(device).serial())
+        .filter(serial -> !serial.isEmpty())
+        .map(serial -> new BigInteger(serial.toByteArray()));
   }
 
   /** Without those from a clock that is far ahead. */

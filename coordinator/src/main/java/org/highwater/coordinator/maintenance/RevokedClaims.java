@@ -1,12 +1,16 @@
 package org.highwater.coordinator.maintenance;
 
+import java.math.BigInteger;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.highwater.admission.decision.Admission;
 import org.highwater.admission.decision.Proposal;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.state.machine.ClusterState;
@@ -15,12 +19,12 @@ import org.highwater.state.model.StoredQuery;
 
 /**
  * Takes back the room that a stolen key's false traffic has taken. An envelope grows with the
- * traffic that switches claim, and never shrinks. So after a revocation, each query whose envelope
- * has grown far beyond the remaining switches' traffic gets a new version, which is priced afresh.
- * The query itself is unchanged, so its window goes on. It keeps at least the envelope that it was
- * admitted with, which is promised.
+ * traffic that switches claim, and never shrinks. So only once a certificate is revoked under which
+ * a switch made implausible claims, each query whose envelope has grown far beyond the remaining
+ * switches' traffic gets a new version, which is priced afresh. The query itself is unchanged, so
+ * its window goes on. It keeps at least the envelope that it was admitted with.
  *
- * <p>Every coordinator notes revocations, so that a new leader carries on. This class is not
+ * <p>Every coordinator notes those certificates, so that a new leader carries on. This class is not
  * thread-safe.
  */
 public final class RevokedClaims {
@@ -37,14 +41,16 @@ public final class RevokedClaims {
 
   private final ClusterState state;
   private final Admission admission;
+  private final Fleet fleet;
 
-  /** Negative before the first look. */
-  private int revocations = -1;
+  /** The serial numbers of unrevoked certificates under which implausible claims were made. */
+  private final Set<BigInteger> suspect = new HashSet<>();
 
   private long revokedInEpoch = Long.MIN_VALUE;
   private long planVersionThen;
 
-  public RevokedClaims(ClusterState state, Admission admission) {
+  public RevokedClaims(ClusterState state, Admission admission, Fleet fleet) {
+    this.fleet = fleet;
     this.state = state;
     this.admission = admission;
   }
@@ -52,11 +58,11 @@ public final class RevokedClaims {
   /** Call it in each epoch, once the log has been replayed. */
   public void follow(long epoch) {
     Catalog catalog = state.catalog();
-    if (revocations >= 0 && catalog.revokedSerials().size() > revocations) {
+    admission.implausible().keySet().forEach(id -> fleet.certificateOf(id).ifPresent(suspect::add));
+    if (suspect.removeAll(catalog.revokedSerials())) {
       revokedInEpoch = epoch;
       planVersionThen = catalog.plan().version();
     }
-    revocations = catalog.revokedSerials().size();
   }
 
   /** The edits for the leader to propose. One that is lost is due again in the next epoch. */

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
@@ -60,7 +61,7 @@ class QueriesTest extends TwoNodes {
 
   @Test
   @Timeout(60)
-  void aRetryOfWhatWasSavedDoesNotWaitForStatistics() {
+  void aRetryOfWhatWasSavedDoesNotWaitForStatistics() throws InterruptedException {
     Response first = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
     long open = Epochs.at(fleet.nowMs) + 1;
     StatsMessage.Builder busy = StatsMessage.newBuilder().setEpoch(open - 2).setRecords(1_000);
@@ -68,16 +69,16 @@ class QueriesTest extends TwoNodes {
         List.of(
             TrafficStatsCodec.decode(busy.setDevice(0).build()),
             TrafficStatsCodec.decode(busy.setDevice(1).build()));
-    fleet.nowMs = Epochs.startMs(open) + Epochs.DEADLINE_MS - 1;
-    while (fleet.forecastsAsked.get() == 0) {
-      a.send(ADMIN, "POST", "/v1/queries", QUERY);
+    fleet.nowMs = Epochs.startMs(open);
+    Future<?> ofANewQuery;
+    while ((ofANewQuery = a.backend.admission().whenTrafficIsKnown()).isDone()) {
+      Thread.sleep(10);
     }
-    int asked = fleet.forecastsAsked.get();
 
     Response retry = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
 
     assertThat(retry.raw().body()).isEqualTo(first.raw().body());
-    assertThat(fleet.forecastsAsked).hasValue(asked);
+    assertThat(ofANewQuery).as("a wait that began before the retry").isNotDone();
   }
 
   @Test

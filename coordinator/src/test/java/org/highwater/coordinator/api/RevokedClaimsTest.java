@@ -19,7 +19,8 @@ import org.highwater.core.query.Query;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** K-7. Envelopes that a stolen key's claims raised are priced afresh once it is revoked. */
 class RevokedClaimsTest extends TwoNodes {
@@ -31,12 +32,10 @@ class RevokedClaimsTest extends TwoNodes {
     double honest = total(a.get("/v1/queries/q-1").json());
     raise(1, 100 * honest);
     raise(2, 3 * honest);
-    RevokedClaims claims =
-        new RevokedClaims(a.backend.state(), a.backend.admissionWithFreshStats());
-    claims.follow(100);
+    RevokedClaims claims = whileSwitchOneLies();
     assertThat(claims.dueEdits(110)).isEmpty();
 
-    assertThat(a.revoke("abc").status()).isEqualTo(200);
+    assertThat(a.revoke("a1").status()).isEqualTo(200);
     claims.follow(110);
     assertThat(claims.dueEdits(110)).isEmpty();
     claims.dueEdits(112).forEach(a.periodicCommands::propose);
@@ -56,10 +55,9 @@ class RevokedClaimsTest extends TwoNodes {
     Admission admission = a.backend.admissionWithFreshStats();
     admitAgainFor(new Envelope(10 * quiet, quiet), admission);
     raise(1, 100 * quiet);
-    RevokedClaims claims = new RevokedClaims(a.backend.state(), admission);
-    claims.follow(100);
+    RevokedClaims claims = whileSwitchOneLies();
 
-    a.revoke("abc");
+    a.revoke("a1");
     claims.follow(110);
     claims.dueEdits(112).forEach(a.periodicCommands::propose);
     passEpochs(1);
@@ -69,25 +67,32 @@ class RevokedClaimsTest extends TwoNodes {
     assertThat(total(query)).isEqualTo(10 * quiet);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "G-971: any revocation takes back a growth of over four times",
-      withExceptions = AssertionError.class)
-  void anEnvelopeThatHasGrownDoesNotShrinkWhenAnUnusedCertificateIsRevoked() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "a0"})
+  void anEnvelopeDoesNotShrinkWhenAnUnusedOrHonestCertificateIsRevoked(String serial)
+      throws IOException {
     a.submit();
     double grown = 10 * total(a.get("/v1/queries/q-1").json());
     raise(1, grown);
-    RevokedClaims claims =
-        new RevokedClaims(a.backend.state(), a.backend.admissionWithFreshStats());
-    claims.follow(100);
+    RevokedClaims claims = whileSwitchOneLies();
 
-    a.revoke("abc");
+    a.revoke(serial);
     claims.follow(110);
     claims.dueEdits(112).forEach(a.periodicCommands::propose);
     passEpochs(1);
 
     assertThat(total(a.get("/v1/queries?pending=await").json().at("/queries/0")))
         .isGreaterThanOrEqualTo(grown);
+  }
+
+  /** Its certificate has the serial number a1. It has stopped by the time of any revocation. */
+  private RevokedClaims whileSwitchOneLies() {
+    RevokedClaims claims =
+        new RevokedClaims(a.backend.state(), a.backend.admissionWithFreshStats(), fleet);
+    fleet.implausible = Map.of(1, "Switch 1 claims far more than any other.");
+    claims.follow(100);
+    fleet.implausible = Map.of();
+    return claims;
   }
 
   /** As an edit in a busier hour would. */

@@ -1,9 +1,10 @@
 package org.highwater.coordinator.api;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
@@ -38,8 +39,7 @@ final class StillFleet implements Fleet {
   /** Unless it is empty, it takes the place of the idle switches' statistics. */
   volatile List<TrafficStats> fixedStats = List.of();
 
-  /** Admission asks only when it decides whether a request must wait for statistics. */
-  final AtomicInteger forecastsAsked = new AtomicInteger();
+  volatile Map<Integer, String> implausible = Map.of();
 
   /** If it is set, it stands in for the two idle switches. */
   volatile Supplier<List<Device>> devices;
@@ -113,9 +113,13 @@ final class StillFleet implements Fleet {
   }
 
   @Override
-  public List<Forecast> forecastsOf(long epoch) {
-    forecastsAsked.incrementAndGet();
-    return List.of();
+  public Map<Integer, String> implausible() {
+    return implausible;
+  }
+
+  @Override
+  public Optional<BigInteger> certificateOf(int device) {
+    return Optional.of(BigInteger.valueOf(0xa0 + device));
   }
 
   private TrafficStats idle(int device) {

@@ -1,5 +1,6 @@
 package org.highwater.core.catalog;
 
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -143,17 +144,9 @@ public interface Fleet {
   /** Each switch's last few statistics messages, however old, in no order. */
   List<TrafficStats> recentStats();
 
-  /**
-   * A switch's word, before an epoch's close, that its traffic in that epoch has changed.
-   *
-   * @param reshaped whether its records have surged in number or shifted in kind, and not merely
-   *     grown in size
-   */
-  record Forecast(int device, long epoch, long packets, long bytes, boolean reshaped) {}
-
-  /** Even of the switches that have since told of the whole epoch. */
-  default List<Forecast> forecastsOf(long epoch) {
-    return List.of();
+  /** The serial number of the certificate under which a switch sent those; empty if unknown. */
+  default Optional<BigInteger> certificateOf(int device) {
+    return Optional.empty();
   }
 
   /** Unix milliseconds that both the voters' and the switches' clocks have passed. */

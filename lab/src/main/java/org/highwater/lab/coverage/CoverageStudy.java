@@ -1,18 +1,14 @@
 package org.highwater.lab.coverage;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.AdmissionPolicy;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.catalog.Fleet.Forecast;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Query;
@@ -27,10 +23,6 @@ import org.highwater.lab.traffic.Workload;
  * Holds every query of the mix to the promise that an envelope covers the last whole epoch before
  * the request, in calm epochs and then in a storm. Switches only sample their traffic, with the
  * product's code, and the oracle counts the truth.
- *
- * <p>Each epoch is judged for two moments. A request <em>just after the close</em> comes before the
- * epoch's statistics. It waits for them if admission finds that its traffic may have changed, and
- * otherwise goes by the earlier ones. A <em>later</em> one has them.
  */
 public final class CoverageStudy {
   /** As many as a coordinator keeps of each switch. */
@@ -68,8 +60,8 @@ public final class CoverageStudy {
         IntStream.range(0, traffic.switches())
             .mapToObj(id -> new SamplingSwitch(id, traffic.switches(), random.split()))
             .toList();
-    study.out().println("| epoch | too low just after the close | waited | if none had | later |");
-    study.out().println("| --- | --- | --- | --- | --- |");
+    study.out().println("| epoch | too low | if requests did not wait for its statistics |");
+    study.out().println("| --- | --- | --- |");
     List<TrafficStats> kept = new ArrayList<>();
     long tooLow = 0;
     long envelopes = 0;
@@ -84,27 +76,12 @@ public final class CoverageStudy {
       if (epoch < EPOCHS_KEPT) {
         continue;
       }
-      List<Forecast> forecasts =
-          switches.stream().map(each -> each.told).filter(Objects::nonNull).toList();
       List<Demand> truth = Demand.of(Replay.of(traffic), epoch, catalog.enrolled(), queries);
-      AdmissionPolicy earlier = policyFor(before);
-      BitSet waits =
-          queriesWhere(
-              i ->
-                  !earlier.standsForNextEpoch(
-                      List.of(queries.get(i).effectiveFilter()), forecasts, catalog));
-      BitSet lowBefore = tooLow(earlier, truth);
-      BitSet lowLater = tooLow(policyFor(kept), truth);
-      int early = queriesWhere(i -> (waits.get(i) ? lowLater : lowBefore).get(i)).cardinality();
-      int later = lowLater.cardinality();
+      long low = tooLow(policyFor(kept), truth);
       String phase = epoch < EPOCHS_KEPT + study.epochs() ? "calm" : "storm";
-      study
-          .out()
-          .printf(
-              "| %s | %d | %d | %d | %d |%n",
-              phase, early, waits.cardinality(), lowBefore.cardinality(), later);
-      tooLow += early + later;
-      envelopes += 2L * queries.size();
+      study.out().printf("| %s | %d | %d |%n", phase, low, tooLow(policyFor(before), truth));
+      tooLow += low;
+      envelopes += queries.size();
     }
     study
         .out()
@@ -118,14 +95,9 @@ public final class CoverageStudy {
     return policy;
   }
 
-  private BitSet tooLow(AdmissionPolicy policy, List<Demand> truth) {
-    return queriesWhere(
-        i -> !truth.get(i).isInside(policy.assess(queries.get(i), catalog).envelope()));
-  }
-
-  private BitSet queriesWhere(IntPredicate test) {
-    BitSet found = new BitSet();
-    IntStream.range(0, queries.size()).filter(test).forEach(found::set);
-    return found;
+  private long tooLow(AdmissionPolicy policy, List<Demand> truth) {
+    return IntStream.range(0, queries.size())
+        .filter(i -> !truth.get(i).isInside(policy.assess(queries.get(i), catalog).envelope()))
+        .count();
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,11 +29,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Traffic moves to a port that already had some, and the switches' totals do not change. A request
- * comes just after the close. The switches' forecasts and admission's wait are both the product's.
+ * comes just after the close. The switches' samples and admission's wait are both the product's.
  */
 @Timeout(120)
 class FloodOnKnownPortTest implements Fleet {
@@ -65,17 +63,11 @@ class FloodOnKnownPortTest implements Fleet {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Q-1404: a flood that no switch notices before the close is not waited for",
-      withExceptions = AssertionError.class)
   void anEnvelopeCoversOneThatIsATwentiethOfEverySwitch() throws Exception {
     assertCovered(0.01, 0.05, 0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Q-1404: a flood that no switch notices before the close is not waited for",
-      withExceptions = AssertionError.class)
   void anEnvelopeCoversOneThatBeginsInTheLastHalfSecond() throws Exception {
     assertCovered(0.01, 1, 4_500);
   }
@@ -106,7 +98,7 @@ class FloodOnKnownPortTest implements Fleet {
 
   private Future<Double> request(Admission admission) {
     return admission
-        .whenTrafficIsKnown(List.of(ON_THE_PORT.filter()))
+        .whenTrafficIsKnown()
         .thenApply(_ -> admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total());
   }
 
@@ -152,15 +144,6 @@ class FloodOnKnownPortTest implements Fleet {
       @Override
       public void close() {}
     };
-  }
-
-  @Override
-  public List<Forecast> forecastsOf(long epoch) {
-    return switches.stream()
-        .map(each -> each.told)
-        .filter(Objects::nonNull)
-        .filter(forecast -> forecast.epoch() == epoch)
-        .toList();
   }
 
   @Override

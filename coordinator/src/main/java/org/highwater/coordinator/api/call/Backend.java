@@ -5,7 +5,6 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,7 +18,6 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ListLimits;
-import org.highwater.core.query.Filter;
 import org.highwater.state.alert.RouteRules;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.TokenState;
@@ -201,9 +199,9 @@ public record Backend(
             : notReady());
   }
 
-  /** Holds back a request that gives envelopes, until admission knows these filters' traffic. */
-  public Reply onceTrafficIsKnown(List<Filter> filters, Work work, Supplier<Reply> rest) {
-    CompletableFuture<?> known = admission.whenTrafficIsKnown(filters);
+  /** Holds back a request that gives envelopes, until admission knows the traffic. */
+  public Reply onceTrafficIsKnown(Work work, Supplier<Reply> rest) {
+    CompletableFuture<?> known = admission.whenTrafficIsKnown();
     return known.isDone() || !isReady() ? rest.get() : new Continued(work, rest, known);
   }
 

@@ -23,7 +23,6 @@ import org.highwater.coordinator.api.query.BatchResult.Refused;
 import org.highwater.coordinator.api.query.BatchResult.Saved;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.DeviceNames;
-import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.state.machine.BatchDraft;
@@ -81,8 +80,7 @@ public final class Batch {
   public Reply submit() {
     backend.catchUp();
     firstPlanVersion = backend.state().catalog().plan().version();
-    List<Filter> filters = undecided().stream().map(Query::effectiveFilter).toList();
-    return backend.onceTrafficIsKnown(filters, Work.GENERAL, this::proceed);
+    return backend.onceTrafficIsKnown(Work.GENERAL, this::proceed);
   }
 
   /** The well-formed queries that have no result yet. */

@@ -2,7 +2,6 @@ package org.highwater.coordinator.api.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.micrometer.core.instrument.Counter;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.highwater.coordinator.api.call.Backend;
@@ -51,12 +50,10 @@ public final class Edits {
     if (backend.isDecided(call, retry)) {
       return onceConfirmed(call, Assessment.unlessDone(backend.attempt(call, retry)));
     }
-    Query query =
-        QueryBody.patch(
-                call, find(call).newest().query(), DeviceNames.of(backend.state()::deviceNames))
-            .draft();
-    return backend.onceTrafficIsKnown(
-        List.of(query.effectiveFilter()), Work.PLANNING, () -> onceConfirmed(call, save(call)));
+    // A malformed edit is refused without waiting.
+    QueryBody.patch(
+        call, find(call).newest().query(), DeviceNames.of(backend.state()::deviceNames));
+    return backend.onceTrafficIsKnown(Work.PLANNING, () -> onceConfirmed(call, save(call)));
   }
 
   private Reply onceConfirmed(Call call, Outcome saved) {

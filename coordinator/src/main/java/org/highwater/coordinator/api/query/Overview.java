@@ -21,7 +21,6 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.overview.Panel;
 import org.highwater.core.plan.ListVersion;
-import org.highwater.core.query.Filter;
 import org.highwater.core.query.QueryIds;
 import org.highwater.language.QueryText;
 import org.highwater.state.machine.BatchDraft;
@@ -53,8 +52,7 @@ public final class Overview {
     String named = call.parameters().get("customers");
     // The list's name is all that tells two such requests apart.
     Call keyed = call.withBody(named == null ? new byte[0] : named.getBytes(UTF_8));
-    return backend.onceTrafficIsKnown(
-        List.of(Filter.ALL), Work.PLANNING, () -> submitAll(keyed, named));
+    return backend.onceTrafficIsKnown(Work.PLANNING, () -> submitAll(keyed, named));
   }
 
   private Reply submitAll(Call call, @Nullable String named) {

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.api.query;
 
 import io.micrometer.core.instrument.Counter;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.highwater.coordinator.api.call.Backend;
@@ -59,8 +58,7 @@ public final class Submissions {
     if (earlier.isPresent()) {
       return repeated(earlier.get(), query, bodyDigest(call));
     }
-    return backend.onceTrafficIsKnown(
-        List.of(query.draft().effectiveFilter()), Work.PLANNING, () -> save(call, query));
+    return backend.onceTrafficIsKnown(Work.PLANNING, () -> save(call, query));
   }
 
   private Reply save(Call call, QueryRequest query) {
