@@ -7,7 +7,6 @@ import static org.highwater.coordinator.api.Node.QUERY;
 import org.highwater.coordinator.api.Node.Response;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotency key holds a refusal to its request, as it does a success. */
 class RefusedKeysTest extends TwoNodes {
@@ -24,7 +23,6 @@ class RefusedKeysTest extends TwoNodes {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(value = "K-217: a repeat is priced anew", withExceptions = AssertionError.class)
   void aRetryOfARefusedQueryGetsTheSameReply() {
     String scan =
         """
@@ -35,10 +33,16 @@ class RefusedKeysTest extends TwoNodes {
       standing++;
     }
     Response first = submit(a, ADMIN, scan.formatted(standing));
+    Response firstBatch = batch(a, ADMIN, scan.formatted(standing));
+    Response firstEdit = tighten(a);
     a.send(ADMIN, "DELETE", "/v1/queries/q-1", null);
     passEpochs(3);
 
     assertThat(submit(a, ADMIN, scan.formatted(standing)).json()).isEqualTo(first.json());
+    assertThat(submit(b, ADMIN, " " + scan.formatted(standing)).json()).isEqualTo(first.json());
+    assertThat(batch(b, ADMIN, scan.formatted(standing)).json()).isEqualTo(firstBatch.json());
+    assertThat(firstEdit.json().has("offer")).isTrue();
+    assertThat(tighten(b).json()).isEqualTo(firstEdit.json());
   }
 
   @Test
@@ -54,11 +58,13 @@ class RefusedKeysTest extends TwoNodes {
     String ana =
         a.issue("\"owner\": \"ana\", \"role\": \"operator\", \"max_queries\": 1").text("token");
     a.send(ana, "POST", "/v1/queries", QUERY);
-    assertThat(submit(a, ana, QUERY).status()).isEqualTo(403);
+    Response first = submit(a, ana, QUERY);
+    assertThat(first.status()).isEqualTo(403);
     assertThat(batch(a, ana, QUERY).json().at("/results/0/status").asInt()).isEqualTo(403);
     a.send(ana, "DELETE", "/v1/queries/q-1", null);
 
     assertThat(submit(b, ana, QUERY).text("code")).isEqualTo("over_quota");
+    assertThat(submit(b, ana, QUERY).json()).isEqualTo(first.json());
     assertThat(batch(b, ana, QUERY).json().at("/results/0/status").asInt()).isEqualTo(403);
     assertThat(b.send(ana, "POST", "/v1/queries", QUERY, "Idempotency-Key", "new").text("id"))
         .isEqualTo("q-2");
@@ -80,6 +86,11 @@ class RefusedKeysTest extends TwoNodes {
     assertThat(first.status()).isEqualTo(422);
     assertThat(again.json()).isEqualTo(first.json());
     assertThat(b.get("/v1/lists/c").number("version")).isEqualTo(1);
+  }
+
+  private static Response tighten(Node node) {
+    return node.send(
+        ADMIN, "PATCH", "/v1/queries/q-2", "{\"epsilon\": 0.02}", "Idempotency-Key", "k");
   }
 
   private static Response submit(Node node, String token, String query) {

@@ -58,6 +58,7 @@ public final class BatchDraft {
         send(
             Submit.newBuilder()
                 .setOverQuota(outcome.getDetail())
+                .setRefusalReply(submit.getRefusalReply())
                 .setReceipt(submit.getReceipt())
                 .build());
       } else if (outcome.getCode() == Outcome.Code.REFUSED
@@ -67,6 +68,7 @@ public final class BatchDraft {
             Submit.newBuilder()
                 .setQueryJson(submit.getQueryJson())
                 .setRefused(true)
+                .setRefusalReply(submit.getRefusalReply())
                 .setAssessedPlanVersion(Long.MAX_VALUE)
                 .setReceipt(
                     submit.getReceipt().toBuilder().setExceededBudget(outcome.getExceededBudget()))

@@ -90,7 +90,7 @@ public final class Outcomes {
     }
   }
 
-  /** What {@link #keepReply} saved for that request. */
+  /** What {@link #keepReply} or {@link #keepIfFinal} saved for that request. */
   public Optional<ByteString> replyTo(String request) {
     return Optional.ofNullable(kept.get(request))
         .map(KeptOutcome::getReply)
@@ -162,7 +162,7 @@ public final class Outcomes {
     throw new CommandRejectedException(repeatedRefusal(earlier));
   }
 
-  /** Keeps a submission's refusal for a budget or a quota. */
+  /** Keeps a submission's refusal for a budget or a quota, with its reply. */
   void keepIfFinal(Outcome refusal, Command command, Token token) {
     boolean holdsRequest = command.getCaller().getRules() >= 6;
     Submit submit = command.getSubmit();
@@ -177,6 +177,11 @@ public final class Outcomes {
     }
     requireRoomFor(token, command.getCaller());
     keep(toKeep.build(), token, command.getCaller());
+    keepReply(
+        KeepReply.newBuilder()
+            .setRequest(toKeep.getRequest())
+            .setReply(submit.getRefusalReply())
+            .build());
   }
 
   private static String refusalId(Submit submit, Token token) {

@@ -85,6 +85,33 @@ final class Assessment {
    * @param firstPlanVersion the plan that the first of them saw
    */
   Command.Builder command(String idempotencyKey, int round, long firstPlanVersion) {
+    Command.Builder command = submission(idempotencyKey, round, firstPlanVersion);
+    if (!idempotencyKey.isEmpty() && backend.isUpgradedFromWire9()) {
+      refusal()
+          .map(KeptRefusals::pack)
+          .ifPresent(
+              reply -> command.setSubmit(command.getSubmit().toBuilder().setRefusalReply(reply)));
+    }
+    return command;
+  }
+
+  /** Empty if the query fits the budgets and the quota. */
+  private Optional<Problem> refusal() {
+    return verdict instanceof Verdict.Refused refused
+        ? Optional.of(doesNotFit(refused))
+        : overQuota()
+            .map(
+                reply ->
+                    new Problem(Problem.Kind.OVER_QUOTA, reply.path("detail").asText())
+                        .with(reply));
+  }
+
+  private Problem doesNotFit(Verdict.Refused refused) {
+    return new Problem(Problem.Kind.DOES_NOT_FIT, refused.detail())
+        .with(QueryViews.verdict(proposal.query(), refused));
+  }
+
+  private Command.Builder submission(String idempotencyKey, int round, long firstPlanVersion) {
     if (!(verdict instanceof Verdict.Admitted admitted)) {
       return AdmissionCodec.refuse(
           proposal.query(), idempotencyKey, shortBudget().orElseThrow(), catalog.plan().version());
@@ -121,10 +148,14 @@ final class Assessment {
           .tag("budget", refused.budget().label())
           .register(backend.metrics())
           .increment();
-      throw new Problem(Problem.Kind.DOES_NOT_FIT, refused.detail())
-          .with(QueryViews.verdict(proposal.query(), refused));
+      throw doesNotFit(refused);
     }
     return unlessDone(outcome);
+  }
+
+  static boolean isRefusal(Outcome outcome) {
+    return outcome.getCode() == Outcome.Code.REFUSED
+        || outcome.getCode() == Outcome.Code.OVER_QUOTA;
   }
 
   /** For an outcome that no verdict explains, such as an earlier attempt's. */

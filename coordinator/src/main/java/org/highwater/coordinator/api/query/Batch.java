@@ -115,6 +115,10 @@ public final class Batch {
     int before = results.size();
     if (decideSome()) {
       backend.catchUp();
+      // Another attempt may have been refused first.
+      for (int index = before; index < results.size(); index++) {
+        results.set(index, keptRefusal(index).orElse(results.get(index)));
+      }
     }
     racesLost = results.size() == before ? racesLost + 1 : 0;
     if (racesLost == Assessment.ROUNDS) {
@@ -240,13 +244,21 @@ public final class Batch {
     return new Saved(0);
   }
 
-  /** What another attempt with the same key got. A refusal is thrown. */
+  /** What another attempt with the same key got. A refusal whose reply was not kept is thrown. */
   private Optional<BatchResult> earlierResult(int index) {
     Optional<BatchResult> saved = savedAs(index).map(query -> new Saved(query.number()));
     if (saved.isEmpty()) {
+      Optional<BatchResult> refused = keptRefusal(index);
+      if (refused.isPresent()) {
+        return refused;
+      }
       refusedAs(index).map(Outcomes::repeatedRefusal).ifPresent(Assessment::unlessDone);
     }
     return saved;
+  }
+
+  private Optional<BatchResult> keptRefusal(int index) {
+    return KeptRefusals.find(backend, call, keyOf(index)).map(Refused::of);
   }
 
   private boolean isDecided(int index) {

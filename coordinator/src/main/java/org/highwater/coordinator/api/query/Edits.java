@@ -46,14 +46,31 @@ public final class Edits {
   /** Replies only once the switches have the new version, which fixes its first epoch. */
   public Reply edit(Call call) {
     backend.catchUp();
-    Command.Builder retry = Command.newBuilder().setEdit(Edit.getDefaultInstance());
-    if (backend.isDecided(call, retry)) {
-      return onceConfirmed(call, Assessment.unlessDone(backend.attempt(call, retry)));
+    if (backend.isDecided(call, anyEdit())) {
+      Outcome earlier = backend.attempt(call, anyEdit());
+      return onceConfirmed(call, unlessRefused(call, earlier, Optional.empty()));
     }
     // A malformed edit is refused without waiting.
     QueryBody.patch(
         call, find(call).newest().query(), DeviceNames.of(backend.state()::deviceNames));
     return backend.onceTrafficIsKnown(Work.PLANNING, () -> onceConfirmed(call, save(call)));
+  }
+
+  private static Command.Builder anyEdit() {
+    return Command.newBuilder().setEdit(Edit.getDefaultInstance());
+  }
+
+  /** Every attempt with one idempotency key is refused in the words of the first. */
+  private Outcome unlessRefused(Call call, Outcome outcome, Optional<Assessment> assessment) {
+    try {
+      return assessment.isPresent()
+          ? assessment.get().unlessRefused(outcome)
+          : Assessment.unlessDone(outcome);
+    } catch (Problem present) {
+      throw Assessment.isRefusal(outcome)
+          ? KeptRefusals.of(backend.firstReply(call, anyEdit(), present::document))
+          : present;
+    }
   }
 
   private Reply onceConfirmed(Call call, Outcome saved) {
@@ -86,9 +103,7 @@ public final class Edits {
               : AdmissionCodec.editKeepingReservation(base, query, catalog.plan().version());
       Outcome outcome = backend.attempt(call, AdmissionCodec.notingChoices(edit, request));
       if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
-        return assessment.isPresent()
-            ? assessment.get().unlessRefused(outcome)
-            : Assessment.unlessDone(outcome);
+        return unlessRefused(call, outcome, assessment);
       }
       reassessed.increment();
       backend.catchUp();

@@ -38,6 +38,7 @@ public final class Submissions {
    */
   public Reply submit(Call call) {
     String key = call.idempotencyKey();
+    requireNotRefused(call);
     QueryRequest query;
     try {
       query = parse(call);
@@ -89,7 +90,7 @@ public final class Submissions {
         assessment = assess(call, query, backend.state().catalog());
       }
       if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
-        return created(assessment.unlessRefused(outcome).getNumber());
+        return created(unlessRefused(call, assessment, outcome).getNumber());
       }
       reassessed.increment();
       if (backend.state().catalog().plan().version() == version) {
@@ -98,6 +99,34 @@ public final class Submissions {
     }
     throw new Problem(
         Problem.Kind.UNAVAILABLE, "nothing was saved: other queries kept taking the room");
+  }
+
+  /** An earlier attempt's refusal comes before this one's. */
+  private Outcome unlessRefused(Call call, Assessment assessment, Outcome outcome) {
+    try {
+      return assessment.unlessRefused(outcome);
+    } catch (Problem present) {
+      if (call.idempotencyKey().isEmpty() || !Assessment.isRefusal(outcome)) {
+        throw present;
+      }
+      backend.catchUp();
+      throw KeptRefusals.find(backend, call, call.idempotencyKey()).orElse(present);
+    }
+  }
+
+  /** Throws the reply that this very request has had, which needs no statistics and no lists. */
+  private void requireNotRefused(Call call) {
+    String key = call.idempotencyKey();
+    backend
+        .state()
+        .outcomes()
+        .kept(RequestIds.ofRefusal(call.token().getOwner(), key))
+        .filter(refusal -> refusal.getBodyDigest() == bodyDigest(call))
+        .flatMap(_ -> KeptRefusals.find(backend, call, key))
+        .ifPresent(
+            first -> {
+              throw first;
+            });
   }
 
   private QueryRequest parse(Call call) {
