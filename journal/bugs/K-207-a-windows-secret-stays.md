@@ -10,6 +10,9 @@ A pair counts once in a window only if its hash stays the same, so each day's se
 
 None was built. [The options](../sliding-windows.md#the-hash-secret) each break something: a plain change degrades one window inside its envelope, and reporting under two secrets for a window doubles an uplink that must then always be reserved. Changing the secret only while no such window stands would pass the test, and protect no window.
 
+A later look found one more, which was only reasoned. Replace the secret for one slice of the pairs at a time, one of 256 in every five minutes. A window then counts at most that slice twice, which raises a key's expected coupons by 0.4% and leaves its lower tail alone.
+It needs a second hash in the switch's vector loops and its gate, a plan that says which slices have turned, and a new proof of the upper tail. A count that reports every pair could no longer be exact, and would have to keep the lasting secret.
+
 ## Test
 
 `WindowSecretTest`, marked as expected to fail.

@@ -1,6 +1,6 @@
 # K-217. A retry of a refused query can get another reply
 
-**Open.** A retry of a refused query gets a 422 again, but its figures can differ, and it has no offer if the query would now fit.
+**Fixed.** A retry of a refused query got a 422 again, but its figures could differ, and it had no offer if the query would now fit.
 
 ## How it showed
 
@@ -10,12 +10,18 @@ The API's page said that no repeat has an offer. A model that checked the docs a
 
 ## Cause
 
-The log keeps a refusal's budget and a digest of its request, but not its reply. A retry is priced anew, and `Assessment.unlessRefused` shows that verdict if it is a refusal too.
+The log kept a refusal's budget and a digest of its request, but not its reply. A retry was priced anew, and shown that verdict if it was a refusal too.
 
 ## Fix
 
-None has been tried. Saving the reply would add over a kilobyte to each of an owner's 10,000 keys, and far more for a large filter, which each offer repeats. Asking with a new key gives a 201 or a present offer.
+A submission that is expected not to fit a budget or a quota carries its compressed reply, and the log keeps that with the key (`KeptRefusals`). Every attempt then replies with what the log has, in a batch too. A refused edit keeps its reply by a second entry, as other changes do.
+A second entry for each refused submission was the other option, and would have cost a batch hundreds of commits.
+
+## Cost
+
+A reply counts against its owner's 10,000 keys as one for every 250 bytes, so fewer refusals fill them. A refusal with a key also waits for this coordinator to catch up with the log. Replies are kept only after `upgrade finalize`.
+A refusal that only the log foresaw, as when two submissions race for the last of a quota, has no kept reply, and its retry has present figures.
 
 ## Test
 
-`RefusedKeysTest.aRetryOfARefusedQueryGetsTheSameReply` is marked as expected to fail.
+`RefusedKeysTest.aRetryOfARefusedQueryGetsTheSameReply` was marked. It passes, and now also retries a batch and an edit on another coordinator.

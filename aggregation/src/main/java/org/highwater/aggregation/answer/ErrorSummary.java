@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.bound.SumNoise;
@@ -120,6 +121,11 @@ public final class ErrorSummary {
     copy.startLevel = Math.max(startLevel(), least);
     copy.level = Math.max(level, least);
     return copy;
+  }
+
+  /** For a window's distinct count, once its last pane is added. */
+  public void allowAnyStartLevel() {
+    startLevel = DistinctBound.ANY_LEVEL;
   }
 
   private void addSampledMass(int stratum, long more) {

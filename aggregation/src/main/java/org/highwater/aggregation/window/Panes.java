@@ -85,6 +85,9 @@ public final class Panes {
       pooled.forEach(seal -> seals.add(PooledSeals.read(seal)));
       doubts.addAll(basis.outdated().doubts());
     }
+    if (query.measure().isDistinct()) {
+      all.allowAnyStartLevel();
+    }
     Basis window =
         Basis.of(seals).with(OutdatedReports.ofPanes(DeviceSet.EMPTY, Set.of(), false, doubts));
     return AnswerBuilder.ask(wanted, window, all).hashedIn(basis.outdated().hashings()).epsilon()

@@ -22,6 +22,7 @@ import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.message.Pane;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +113,8 @@ final class SlidingWindow {
             new Wanted(planned, ofEpoch.wanted().revision(), ofEpoch.wanted().previous()),
             contributors,
             counted,
-            totals);
+            totals,
+            log.wireVersion() == WireVersion.FIRST);
     int maxKeys =
         allowedKeys.applyAsInt(
             (int) planned.query().listedOf(Math.min(ListingCutoff.MAX_KEYS, window.candidates())));

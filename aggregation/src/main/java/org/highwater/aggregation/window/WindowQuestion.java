@@ -52,9 +52,15 @@ final class WindowQuestion implements KeyListing.Observations {
   /**
    * @param panes by epoch
    * @param totals over exactly those
+   * @param isUpgrading whether switches may still plan their levels as wire version 9 did, too
+   *     coarsely for a bound that holds at any level
    */
   WindowQuestion(
-      Wanted wanted, DeviceSet contributors, SortedMap<Long, Pane> panes, RunningTotals totals) {
+      Wanted wanted,
+      DeviceSet contributors,
+      SortedMap<Long, Pane> panes,
+      RunningTotals totals,
+      boolean isUpgrading) {
     this.panes = panes;
     this.totals = totals;
     planned = wanted.query();
@@ -68,6 +74,9 @@ final class WindowQuestion implements KeyListing.Observations {
           pane.getLevel(),
           planned.query().measure().isDistinct());
       pane.getSealsList().forEach(seal -> seals.add(PooledSeals.read(seal)));
+    }
+    if (planned.query().measure().isDistinct() && !isUpgrading) {
+      declared.allowAnyStartLevel();
     }
     secrets =
         panes.values().stream()

@@ -70,10 +70,10 @@ class QueriesTest extends TwoNodes {
             TrafficStatsCodec.decode(busy.setDevice(0).build()),
             TrafficStatsCodec.decode(busy.setDevice(1).build()));
     fleet.nowMs = Epochs.startMs(open);
-    Future<?> ofANewQuery;
-    while ((ofANewQuery = a.backend.admission().whenTrafficIsKnown()).isDone()) {
+    while (a.backend.admission().whenTrafficIsKnown().isDone()) {
       Thread.sleep(10);
     }
+    Future<?> ofANewQuery = a.backend.admission().whenTrafficIsKnown();
 
     Response retry = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
 

@@ -18,6 +18,12 @@ import org.highwater.core.query.Query;
  * a switch reports a cell once however many pairs it has. So there the shares go by cells.
  */
 public final class DistinctBound implements Bound {
+  /**
+   * In place of a start level that may depend on the hashes, as a window's can: its hashes last,
+   * and its plan follows the pairs that they let through. All levels then get equal parts of delta.
+   */
+  public static final int ANY_LEVEL = -1;
+
   /** The part of delta that goes on bounding the number of pairs. */
   private static final double PAIRS_PART = 1.0 / 16;
 
@@ -72,7 +78,8 @@ public final class DistinctBound implements Bound {
 
   /**
    * @param level the highest that any contributor ended at
-   * @param startLevel the highest that any began at, before this epoch's hashes could matter
+   * @param startLevel the highest that any began at, before this epoch's hashes could matter, or
+   *     {@link #ANY_LEVEL}
    * @param reports how many pairs the contributors reported or withheld, repeats included
    * @param slack how many of them may have withheld a report of a key
    * @param threshold the query's, which no data may have affected
@@ -113,9 +120,7 @@ public final class DistinctBound implements Bound {
     lossy = sampling == PairSampling.LOSSY;
     probability = sampling.reportedPart(level);
     widestCell = sampling.widestCell(level);
-    double raised = level - startLevel;
-    double weight = raised == 0 ? START_PART : (1 - START_PART) / (raised * (raised + 1));
-    double logDelta = Math.log(weight) + Math.log(delta);
+    double logDelta = Math.log(weightOf(level, startLevel)) + Math.log(delta);
     // Chernoff's lower tail, solved for the mean.
     double exponent = -Math.log(PAIRS_PART) - logDelta;
     double mean = reports + exponent + Math.sqrt(exponent * (exponent + 2 * reports));
@@ -131,6 +136,15 @@ public final class DistinctBound implements Bound {
       least = new CouponCells(sampling, level, leastPass - clash, 1);
     }
     logUnion = Math.log(totalWeight / (1 - PAIRS_PART)) - logDelta;
+  }
+
+  /** A level's part of delta. The parts of all levels add up to less than 1. */
+  private static double weightOf(int level, int startLevel) {
+    if (startLevel == ANY_LEVEL) {
+      return START_PART / (PairSampling.MAX_LEVEL + 1);
+    }
+    double raised = level - startLevel;
+    return raised == 0 ? START_PART : (1 - START_PART) / (raised * (raised + 1));
   }
 
   /** With nothing withheld, and no threshold to favour. */
@@ -188,9 +202,10 @@ public final class DistinctBound implements Bound {
     double reports = pairs * query.windowEpochs() * sampling.reportedPart(level);
     double dropped = (double) query.windowEpochs() * PaneFloor.ofDistinctCount(query);
     double threshold = query.threshold().value();
+    int startLevel = query.hasWindow() ? ANY_LEVEL : level;
     DistinctBound bound =
         new DistinctBound(
-            sampling, level, level, reports, slack, dropped, query.delta(), threshold);
+            sampling, level, startLevel, reports, slack, dropped, query.delta(), threshold);
     ListingCutoff listing = ListingCutoff.best(bound, threshold);
     long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold)));
     double width = bound.upper(typical) - bound.lower(typical);

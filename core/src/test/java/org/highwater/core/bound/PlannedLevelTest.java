@@ -6,14 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A window's hashes can affect its planned level, so its bound must hold at all levels at once. */
 class PlannedLevelTest {
   @Test
-  @ExpectedToFail(
-      value = "K-206: the planned level gets its share of delta as if it were fixed",
-      withExceptions = AssertionError.class)
   void aWindowsDistinctCountDividesItsDeltaAmongAllLevelsThatCouldBePlanned() {
     String json =
         "{'key': ['src_ip'], 'measure': {'distinct': ['dst_ip']}, 'window_seconds': 60,"

@@ -1,6 +1,7 @@
 package org.highwater.lab.accuracy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.highwater.lab.accuracy.WindowRun.FIRST;
 
 import java.util.ArrayList;
@@ -12,6 +13,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.PairLevels;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.lab.accuracy.Pipeline.Row;
@@ -245,6 +250,21 @@ class SlidingWindowsTest {
     assertThat(last.windowStartEpoch()).isEqualTo(FIRST);
     assertThat(listed(last)).contains("acme", "hooli", "initech");
     run.assertAllOkAndRight();
+  }
+
+  @Test
+  void aDistinctCountStatesNoLessThanTheBoundThatHoldsAtAnyLevel() {
+    WindowRun run = new WindowRun(SCANS.replace("1m", "10s"), 1e4, 8);
+    run.play(scan(1, 0, 10_000));
+    Answer full = run.play(scan(2, 0, 10_000));
+
+    PlannedQuery planned = run.version(1);
+    Query query = planned.query();
+    int level = new PairLevels().ample(query, planned.envelope(), 0);
+    assertThat(full.epsilon())
+        .isCloseTo(
+            DistinctBound.epsilonAt(query, PairSampling.neededBy(query), level, 1e4, 0),
+            withinPercentage(3));
   }
 
   @Test
