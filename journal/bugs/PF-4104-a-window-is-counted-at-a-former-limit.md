@@ -1,6 +1,6 @@
 # PF-4104. A window is admitted at the present limits, and counted at a former one
 
-**Partly fixed;** [the rest is open](../../README.md#known-issues). Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
+**Fixed.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`, after the fix of [PF-3001](PF-3001-a-plan-made-in-two-ways.md).
 
 ## How it showed
 
@@ -14,8 +14,15 @@ Admission prices the query by the list's newest version. Each epoch counts it by
 
 ## Fix
 
-A new query is counted as it was priced, by the fix of PF-4103. A standing window that is edited to use the column still is not.
+A new query is counted as it was priced, by the fix of PF-4103. That goes by queries' numbers, which an edit does not change.
+So an edit that gives a window its column now saves its epoch, which later versions inherit, and each former limit names the plan's entries that came to the column after it. Such a window restarts if it would reach back to that limit, since a label that has left the list could still be in it.
+
+Pricing the edit at the former limit was the other option. It needs no saved state, but refuses the edit for up to five minutes after the operator has done what the first refusal asked.
 
 ## Test
 
-`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced` passes, and so does the tester's script for a new query. `aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced` is marked as expected to fail.
+`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced`, and `aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced`, which was marked. That one had failed for another reason too: its edit was never delivered, and so never took effect.
+
+## Cost
+
+One field in a receipt, and one in a plan's former limits. It holds for edits from after `upgrade finalize`.

@@ -1,6 +1,6 @@
 # PF-4105. After a list gains customers, a scan elsewhere empties the query by customer
 
-**Open.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`.
+**Fixed.** Found by a model that tested the promises under faults and had not written the code, on real processes at `eb42b7bc`. Its script still showed it at `be1c4fde`.
 
 ## How it showed
 
@@ -14,8 +14,13 @@ It showed in 3 runs of 3, and not when the longer list came before the query.
 
 ## Fix
 
-None has been tried. The tester proposed to save the users' new reservations with the list's version, and to serve a pane that is inside its envelope first.
+A list's new version carries its users' present need of keys, memory and disk, and the log saves that beside the cost in their receipts. Panes, answers and series are guaranteed the larger of the two.
+A raised envelope had the same fault, by reading: it saved only a switch's counters and uplink. It now carries these costs too.
 
 ## Test
 
-None. A marked test compared two queries' reservations, and was withdrawn: it passed by chance in 2 of 8 runs, in which a query was priced at 15 MB, probably as on an idle network.
+`OverbookingTest.aListThatGainsLabelsReservesTheMemoryThatANewWindowWouldGet` and `DepartedLabelsTest.aWindowIsGuaranteedTheMemoryThatItsListsNewVersionWasPricedAt`. Neither compiles without the fix, so the tester's script is the evidence of the failure.
+
+## Cost
+
+Each user of a list is priced once more with a new version, and takes about 20 more bytes in the log. Costs are saved only after `upgrade finalize`. A query whose traffic is not seen at that moment keeps what it had.

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.admission.traffic.DistinctKeyCurve;
 import org.highwater.admission.traffic.FilteredTraffic;
@@ -54,6 +56,9 @@ public final class Reservations {
 
   /** An epoch with this part of a switch's recent peak is typical: four times the usual noise. */
   private static final double TYPICAL_PART = 0.8;
+
+  private static final Set<Budget> GUARANTEED =
+      Set.of(Budget.ANSWER_KEYS, Budget.WINDOW_MEMORY, Budget.HISTORY);
 
   /**
    * What the work for every record depends on.
@@ -395,6 +400,24 @@ public final class Reservations {
         wholeGrowth,
         plan.switches(),
         snapshot.places);
+  }
+
+  /**
+   * By number, the keys, memory and disk that some standing queries need inside their envelopes.
+   * Coordinators guarantee a query only what the log has of these. One whose traffic is not seen at
+   * present is left out, and so keeps what it has.
+   */
+  public Map<Long, Cost> atCoordinators(Predicate<PlannedQuery> wanted) {
+    Map<Long, Cost> costs = new TreeMap<>();
+    for (PlannedQuery query : holding(plan, snapshot)) {
+      if (wanted.test(query) && matching(query.measurement()).seen) {
+        List<PlannedQuery> alone = List.of(query);
+        costs.put(
+            query.number(),
+            promisedAt(alone, widestGrowth(alone)).only(GUARANTEED::contains).highest());
+      }
+    }
+    return costs;
   }
 
   /** About how many keys the query's answers could list inside its envelope. */

@@ -155,7 +155,11 @@ final class EnvelopeGrowth {
     }
     return raised.isEmpty()
         ? Optional.empty()
-        : Optional.of(new EnvelopeIncrease(raised, claim(before, standing, limits)));
+        : Optional.of(
+            new EnvelopeIncrease(
+                raised,
+                claim(before, standing, limits),
+                standing.atCoordinators(query -> raised.containsKey(query.number()))));
   }
 
   /** An answer that lacked switches says nothing of an envelope for all of them. */

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.Shortage;
@@ -82,14 +83,17 @@ final class ListAssessment {
       }
     }
     boolean cheap = Arrays.stream(room).allMatch(left -> left == Long.MAX_VALUE);
-    return cheap
-        ? ListVerdict.CHEAP
-        : new ListVerdict(Optional.empty(), Optional.of(Cost.of(room)));
+    return new ListVerdict(
+        Optional.empty(),
+        cheap ? Optional.empty() : Optional.of(Cost.of(room)),
+        after.atCoordinators(query -> query.uses(name)));
   }
 
   private static ListVerdict refused(PlannedQuery broken, String detail) {
     return new ListVerdict(
-        Optional.of(new ListVerdict.Objection(broken.number(), detail)), Optional.empty());
+        Optional.of(new ListVerdict.Objection(broken.number(), detail)),
+        Optional.empty(),
+        Map.of());
   }
 
   private PlannedQuery largestUser(Budget budget, int place) {

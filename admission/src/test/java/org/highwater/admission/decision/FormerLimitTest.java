@@ -40,7 +40,7 @@ class FormerLimitTest {
             PlannedQuery.STANDING,
             0,
             withLimit(HIGH),
-            List.of(new FormerLimit("limit", LOW, 101, Long.MAX_VALUE))));
+            List.of(new FormerLimit("limit", LOW, 101, Long.MAX_VALUE, List.of()))));
 
     for (int epoch = 102; epoch < 106; epoch++) {
       network.carry(200_000);

@@ -31,7 +31,11 @@ final class WindowRestarts {
     if (before == null) {
       pane.setRestartEpoch(planned.firstEpoch());
     } else if (asksMore(terms, before.getTerms())
-        || filterChanged(before.getTerms(), planned, plan)) {
+        || filterChanged(before.getTerms(), planned, plan)
+        || plan.ignoresLimitSince(
+            planned,
+            epoch,
+            Math.max(before.getRestartEpoch(), epoch - planned.query().windowEpochs() + 1))) {
       pane.setRestartEpoch(epoch);
     } else {
       pane.setRestartEpoch(before.getRestartEpoch());

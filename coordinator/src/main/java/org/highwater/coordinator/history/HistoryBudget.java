@@ -36,7 +36,7 @@ public final class HistoryBudget {
                 .sum();
         long part = bytesAStep(stored) * HistoryCost.steps(stored.newest().query(), minutes);
         excess.put(stored.number(), usedBytes.getOrDefault(stored.number(), 0L) - part);
-        reservedBytes += stored.newest().cost().historyBytes();
+        reservedBytes += stored.newest().reserved().historyBytes();
       }
     }
     usedBytes.forEach(
@@ -44,7 +44,7 @@ public final class HistoryBudget {
   }
 
   private static long bytesAStep(StoredQuery stored) {
-    return stored.newest().cost().historyBytes() / HistoryCost.steps(stored.newest().query());
+    return stored.newest().reserved().historyBytes() / HistoryCost.steps(stored.newest().query());
   }
 
   /** What admission may promise to the standing queries' series. */

@@ -141,7 +141,7 @@ public final class RollUps {
 
   /** Drops the total's smallest keys until its step fits both the log and the disk. */
   private RolledMinute.Step stepOf(StepTotal total, long startMinute, boolean isPooled) {
-    total.trimTo(HistoryCost.keysFor(query.query(), stored.newest().cost().historyBytes()));
+    total.trimTo(HistoryCost.keysFor(query.query(), stored.newest().reserved().historyBytes()));
     long roomBytes =
         Math.max(1, Math.min(HistoryCost.MAX_STEP_BYTES, budget.roomForAStepOf(stored)));
     while (true) {

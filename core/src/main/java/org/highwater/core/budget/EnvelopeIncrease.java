@@ -8,5 +8,12 @@ import org.highwater.core.plan.Envelope;
  * holds.
  *
  * @param envelopes by query number
+ * @param costs what those queries would then need of the coordinators' budgets
  */
-public record EnvelopeIncrease(Map<Long, Envelope> envelopes, CapacityClaim claim) {}
+public record EnvelopeIncrease(
+    Map<Long, Envelope> envelopes, CapacityClaim claim, Map<Long, Cost> costs) {
+  /** One that changes no such cost. */
+  public EnvelopeIncrease(Map<Long, Envelope> envelopes, CapacityClaim claim) {
+    this(envelopes, claim, Map.of());
+  }
+}

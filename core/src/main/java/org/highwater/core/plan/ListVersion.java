@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.PrefixList;
@@ -94,14 +95,15 @@ public record ListVersion(
 
   /**
    * A column's least value in each unit, here and in the versions that held since that epoch while
-   * the query stood.
+   * the query stood and used the column.
    */
-  Stream<ColumnValue> leastValues(String column, long sinceEpoch, long query) {
+  Stream<ColumnValue> leastValues(String column, long sinceEpoch, long query, long entry) {
     return Stream.concat(
         Stream.ofNullable(content).flatMap(list -> list.leastValues(column).stream()),
         formerLimits.stream()
             .filter(limit -> sinceEpoch < firstEpoch && limit.lastEpoch() >= sinceEpoch)
             .filter(limit -> limit.column().equals(column) && query <= limit.lastQuery())
+            .filter(limit -> !limit.exemptEntries().contains(entry))
             .map(FormerLimit::least));
   }
 
@@ -109,8 +111,12 @@ public record ListVersion(
    * This version with its {@link #formerLimits}. All the versions must have their contents.
    *
    * @param windows by column, the first epoch of each query with a window by it, by its number
+   * @param takenUp by entry, the epoch from which an edit has had its window go by its column
    */
-  public ListVersion after(List<ListVersion> predecessors, Map<String, Map<Long, Long>> windows) {
+  public ListVersion after(
+      List<ListVersion> predecessors,
+      Map<String, Map<Long, Long>> windows,
+      SortedMap<Long, Long> takenUp) {
     List<FormerLimit> lower = new ArrayList<>();
     for (String column : windows.keySet()) {
       List<ColumnValue> later = new ArrayList<>(requireNonNull(content).leastValues(column));
@@ -123,10 +129,16 @@ public record ListVersion(
         if (lastQuery.isEmpty()) {
           break;
         }
+        List<Long> exempt =
+            takenUp.entrySet().stream()
+                .filter(entry -> entry.getValue() > earlier.lastEpoch)
+                .map(Map.Entry::getKey)
+                .toList();
         for (ColumnValue least : requireNonNull(earlier.content).leastValues(column)) {
           if (later.stream()
               .noneMatch(each -> each.unit() == least.unit() && each.number() <= least.number())) {
-            lower.add(new FormerLimit(column, least, earlier.lastEpoch, lastQuery.getAsLong()));
+            lower.add(
+                new FormerLimit(column, least, earlier.lastEpoch, lastQuery.getAsLong(), exempt));
             later.add(least);
           }
         }

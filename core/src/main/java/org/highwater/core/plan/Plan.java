@@ -161,7 +161,23 @@ public record Plan(
   public PlannedQuery atLeastThreshold(PlannedQuery entry, long epoch) {
     return entry.query().threshold().byLabel() == null
         ? entry
-        : entry.withQuery(atLeastThreshold(entry.query(), epoch, entry.number()));
+        : entry.withQuery(atLeastThreshold(entry.query(), epoch, entry.number(), entry.entryId()));
+  }
+
+  /**
+   * Whether the entry's window, if it began with that epoch, could hold a label whose last limit is
+   * lower than the entry is counted at. That is so for a while after an edit has taken up a column.
+   */
+  public boolean ignoresLimitSince(PlannedQuery entry, long epoch, long sinceEpoch) {
+    return KeyThresholds.windowedColumn(entry.query()).stream()
+        .flatMap(
+            column ->
+                list(column.list(), epoch).stream()
+                    .flatMap(list -> list.formerLimits().stream())
+                    .filter(limit -> limit.column().equals(column.column())))
+        .anyMatch(
+            limit ->
+                limit.lastEpoch() >= sinceEpoch && limit.exemptEntries().contains(entry.entryId()));
   }
 
   /**
@@ -170,13 +186,13 @@ public record Plan(
    * the lists' newest versions.
    */
   public Query atLeastThreshold(Query query, long epoch) {
-    return atLeastThreshold(query, epoch, 0);
+    return atLeastThreshold(query, epoch, 0, 0);
   }
 
   /**
    * @param number the query's, or 0 to take it to be older than any version of its list
    */
-  private Query atLeastThreshold(Query query, long epoch, long number) {
+  private Query atLeastThreshold(Query query, long epoch, long number, long entryId) {
     if (!(query.threshold() instanceof Threshold.Absolute absolute) || absolute.byLabel() == null) {
       return query;
     }
@@ -185,7 +201,7 @@ public record Plan(
         KeyThresholds.windowedColumn(query).isPresent() ? epoch - query.windowEpochs() + 1 : epoch;
     double least =
         list(column.list(), epoch).stream()
-            .flatMap(list -> list.leastValues(column.column(), since, number))
+            .flatMap(list -> list.leastValues(column.column(), since, number, entryId))
             .filter(value -> value.suits(query.measure().kind()))
             .mapToDouble(value -> value.thresholdOf(query))
             .reduce(absolute.stated(), Math::min);

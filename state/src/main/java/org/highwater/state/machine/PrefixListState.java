@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -146,8 +147,10 @@ public final class PrefixListState {
    *
    * @param windowed the columns by which windows judge labels, each with the first epoch of the
    *     oldest such query
+   * @param takenUp as in {@link ListVersion#after}
    */
-  List<ListVersion> planned(Map<ListColumn, Map<Long, Long>> windowed) {
+  List<ListVersion> planned(
+      Map<ListColumn, Map<Long, Long>> windowed, SortedMap<Long, Long> takenUp) {
     return planned().stream()
         .map(
             list ->
@@ -162,7 +165,8 @@ public final class PrefixListState {
                                 use -> use.getKey().column(),
                                 Map.Entry::getValue,
                                 PrefixListState::together,
-                                TreeMap::new))))
+                                TreeMap::new)),
+                    takenUp))
         .toList();
   }
 

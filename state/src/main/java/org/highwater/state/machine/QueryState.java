@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -38,6 +40,7 @@ import org.highwater.state.message.Edit;
 import org.highwater.state.message.ListClaim;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.QueryCost;
 import org.highwater.state.message.RaiseEnvelopes;
 import org.highwater.state.message.Receipt;
 import org.highwater.state.message.RotateSecret;
@@ -320,7 +323,7 @@ public final class QueryState {
     return plan;
   }
 
-  /** For each query of the plan, the most of each budget that a version was admitted with. */
+  /** For each query of the plan, the most of each budget that a version has reserved. */
   Map<Long, Cost> reservedCosts() {
     return Collections.unmodifiableMap(new HashMap<>(reservedCosts));
   }
@@ -342,7 +345,7 @@ public final class QueryState {
     Cost most = Cost.NONE;
     for (QueryVersion each : query.versions()) {
       if (each.planned().lastEpoch() >= validFromEpoch) {
-        most = most.max(each.cost());
+        most = most.max(each.reserved());
       }
     }
     return most;
@@ -488,6 +491,8 @@ public final class QueryState {
                 .setOwner(stored.owner())
                 .setSubmittedAtMs(nowMs)
                 .addAllCost(price.getCostList())
+                .addAllPresentCost(price.getPresentCostList())
+                .setColumnFromEpoch(columnFromEpoch(base, query, firstEpoch))
                 .setShare(price.getShare())
                 .addAllWarnings(submit.getReceipt().getWarningsList())
                 .setNameTaken(totals.isNameTaken(query.name(), stored.owner()))
@@ -588,6 +593,7 @@ public final class QueryState {
     if (lists.put(request, token, nextVersion(when.nowMs()), when)) {
       raiseVersion(when.nowMs());
       costlyListVersion = needsRoom ? version : costlyListVersion;
+      reprice(claim.getCostsList(), claim.getAssessedPlanVersion());
       replan();
     }
   }
@@ -664,7 +670,18 @@ public final class QueryState {
         put(query.raised(AdmissionCodec.envelope(each), fromEpoch, version));
       }
     }
+    reprice(raise.getCostsList(), raise.getAssessedPlanVersion());
     replan();
+  }
+
+  /** An earlier release would not save these, so neither does this one during the upgrade. */
+  private void reprice(List<QueryCost> costs, long assessedPlanVersion) {
+    for (QueryCost each : isUpgrading() ? List.<QueryCost>of() : costs) {
+      find(each.getNumber())
+          .filter(
+              query -> query.isStanding() && query.planned().addedVersion() <= assessedPlanVersion)
+          .ifPresent(query -> put(query.repriced(each.getCostList())));
+    }
   }
 
   void setSwitches(int count, long nowMs) {
@@ -909,6 +926,30 @@ public final class QueryState {
     return since;
   }
 
+  /** By entry, the epoch from which an edit has had its window go by its column. */
+  private SortedMap<Long, Long> columnsTakenUp(List<PlannedQuery> entries) {
+    SortedMap<Long, Long> takenUp = new TreeMap<>();
+    for (PlannedQuery entry : entries) {
+      if (KeyThresholds.windowedColumn(entry.query()).isPresent()) {
+        requireNonNull(byNumber.get(entry.number()))
+            .version(entry.queryVersion())
+            .map(saved -> Math.min(saved.receipt().getColumnFromEpoch(), entry.firstEpoch()))
+            .filter(epoch -> epoch > 0)
+            .ifPresent(epoch -> takenUp.put(entry.entryId(), epoch));
+      }
+    }
+    return takenUp;
+  }
+
+  /** For the receipt of an edit. An earlier release would count the window as it did before. */
+  private long columnFromEpoch(QueryVersion base, Query edited, long firstEpoch) {
+    Optional<ListColumn> column = KeyThresholds.windowedColumn(edited);
+    if (column.equals(KeyThresholds.windowedColumn(base.query()))) {
+      return base.receipt().getColumnFromEpoch();
+    }
+    return column.isEmpty() || isUpgrading() ? 0 : firstEpoch;
+  }
+
   /** The only place that makes a plan, so a replica that loads a snapshot makes the same one. */
   private void setPlan(List<PlannedQuery> planned, List<PlannedQuery> superseded) {
     plan =
@@ -919,7 +960,7 @@ public final class QueryState {
             rotation.secrets(),
             switches,
             planned,
-            lists.planned(windowedColumns(planned)),
+            lists.planned(windowedColumns(planned), columnsTakenUp(planned)),
             new Superseded(
                 superseded, lists.superseded().stream().map(StoredList::version).toList()));
   }

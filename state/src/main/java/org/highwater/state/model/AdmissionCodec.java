@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
@@ -21,6 +22,7 @@ import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Edit;
 import org.highwater.state.message.ListClaim;
+import org.highwater.state.message.QueryCost;
 import org.highwater.state.message.RaiseEnvelopes;
 import org.highwater.state.message.Receipt;
 import org.highwater.state.message.Submit;
@@ -151,6 +153,7 @@ public final class AdmissionCodec {
     RaiseEnvelopes.Builder command =
         RaiseEnvelopes.newBuilder()
             .setAssessedPlanVersion(raise.claim().planVersion())
+            .addAllCosts(save(raise.costs()))
             .addAllFreeCapacity(amounts(raise.claim().roomLeft()));
     raise
         .envelopes()
@@ -176,6 +179,7 @@ public final class AdmissionCodec {
   public static ListClaim claim(ListVerdict verdict, long planVersion) {
     return ListClaim.newBuilder()
         .setAssessedPlanVersion(planVersion)
+        .addAllCosts(save(verdict.costs()))
         .addAllFreeCapacity(verdict.roomLeft().map(AdmissionCodec::amounts).orElse(List.of()))
         .build();
   }
@@ -205,6 +209,17 @@ public final class AdmissionCodec {
         .setTotal(fallback.total())
         .setBusiestSwitch(fallback.busiestSwitch())
         .build();
+  }
+
+  private static List<QueryCost> save(Map<Long, Cost> costs) {
+    return costs.entrySet().stream()
+        .map(
+            each ->
+                QueryCost.newBuilder()
+                    .setNumber(each.getKey())
+                    .addAllCost(amounts(each.getValue()))
+                    .build())
+        .toList();
   }
 
   private static CapacityClaim.Fallback load(Submit.FallbackEnvelope saved) {

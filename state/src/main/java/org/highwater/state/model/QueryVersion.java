@@ -73,6 +73,11 @@ public record QueryVersion(
     return AdmissionCodec.cost(receipt.getCostList());
   }
 
+  /** The same, or what its lists and its envelope have since come to need, if that is more. */
+  public Cost reserved() {
+    return cost().max(AdmissionCodec.cost(receipt.getPresentCostList()));
+  }
+
   /** The envelope that it was admitted with. */
   public Envelope firstEnvelope() {
     return receipt.getEnvelopeFromEpoch() == 0

@@ -11,6 +11,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.plan.Superseded;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.Receipt;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedQuery;
 import org.highwater.state.message.SavedVersion;
@@ -178,6 +179,14 @@ public record StoredQuery(
 
   public StoredQuery raised(Envelope to, long fromEpoch, long planVersion) {
     return with(versions.size() - 1, newest().raised(to, fromEpoch, planVersion));
+  }
+
+  /** With another {@link QueryVersion#reserved} for its newest version. */
+  public StoredQuery repriced(List<Long> cost) {
+    QueryVersion newest = newest();
+    Receipt receipt =
+        newest.receipt().toBuilder().clearPresentCost().addAllPresentCost(cost).build();
+    return with(versions.size() - 1, new QueryVersion(newest.planned(), receipt));
   }
 
   /** Ends it with this epoch, or just before its newest version would begin if that is later. */

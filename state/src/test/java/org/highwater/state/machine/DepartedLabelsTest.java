@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ColumnValue;
@@ -25,6 +27,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Delivered;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.wire.codec.PlanCodec;
@@ -33,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A label that has left its list keeps its last limit while a window holds its traffic. */
 class DepartedLabelsTest {
@@ -152,8 +154,7 @@ class DepartedLabelsTest {
     submit();
     double before = leastOfNewestIn(now());
 
-    replica.request(AdmissionCodec.editKeepingReservation(older, QUERY, plan().version()));
-    run(3);
+    edit(older, QUERY);
 
     assertThat(leastOfNewestIn(now())).as("a fall restarts the window").isEqualTo(before);
   }
@@ -171,9 +172,6 @@ class DepartedLabelsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-4104: a window that is edited to use a column is counted at its former limits",
-      withExceptions = AssertionError.class)
   void aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced() {
     finalizeUpgrade();
     submit();
@@ -183,10 +181,15 @@ class DepartedLabelsTest {
     put(Map.of("big", 90_000, "small", 700));
     run(3);
     double priced = plan().atLeastThreshold(QUERY, PlannedQuery.STANDING).threshold().value();
-    replica.request(AdmissionCodec.editKeepingReservation(plain, QUERY, plan().version()));
-    run(3);
+    edit(plain, QUERY);
 
     assertThat(leastOfNewestIn(now())).isEqualTo(priced);
+    PlannedQuery edited = plan().activeIn(now()).getLast();
+    assertThat(plan().ignoresLimitSince(edited, now(), plain.firstEpoch())).isTrue();
+    assertThat(plan().ignoresLimitSince(edited, now(), edited.firstEpoch())).isFalse();
+
+    edit(edited, QUERY.withName("renamed"));
+    assertThat(leastOfNewestIn(now())).as("after a further edit").isEqualTo(priced);
   }
 
   @Test
@@ -209,6 +212,39 @@ class DepartedLabelsTest {
         .isEqualTo(before.activeIn(now()))
         .extracting(entry -> entry.query().threshold().value())
         .containsExactly(10.0, 10.0, 700.0);
+  }
+
+  @Test
+  void aWindowIsGuaranteedTheMemoryThatItsListsNewVersionWasPricedAt(@TempDir Path directory)
+      throws IOException {
+    finalizeUpgrade();
+    submit();
+    Cost needed = new Cost(0, 0, 0, 0, 0, 200, 0, 480_000, 0);
+    ListVerdict verdict = new ListVerdict(Optional.empty(), Optional.empty(), Map.of(1L, needed));
+
+    replica.request(
+        putting(Map.of("big", 90_000))
+            .setListClaim(AdmissionCodec.claim(verdict, plan().version())));
+    assertThat(replica.state.catalog().reservedFor(1)).isEqualTo(needed);
+
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+    assertThat(replica.state.catalog().reservedFor(1)).isEqualTo(needed);
+    assertThat(replica.state.queries().find(1).orElseThrow().first().cost())
+        .as("what a retry of its 201 says")
+        .isEqualTo(Cost.NONE);
+  }
+
+  /** Runs until the new version is in force. */
+  private void edit(PlannedQuery base, Query next) {
+    replica.request(AdmissionCodec.editKeepingReservation(base, next, plan().version()));
+    replica.apply(
+        Command.newBuilder()
+            .setDelivered(
+                Delivered.newBuilder()
+                    .setPlanVersion(plan().version())
+                    .setListsVersion(plan().version())));
+    run(3);
   }
 
   private void finalizeUpgrade() {
@@ -252,6 +288,11 @@ class DepartedLabelsTest {
 
   /** Returns the version's first epoch. */
   private long put(Map<String, Integer> limits) {
+    replica.request(putting(limits));
+    return plan().newestList("customers").map(ListVersion::firstEpoch).orElseThrow();
+  }
+
+  private static Command.Builder putting(Map<String, Integer> limits) {
     Map<Prefix, String> entries = new HashMap<>();
     Map<String, ColumnValue> column = new HashMap<>();
     limits.forEach(
@@ -263,12 +304,10 @@ class DepartedLabelsTest {
           column.put(label, new ColumnValue(limit, ColumnValue.Unit.AMOUNT));
         });
     PrefixList list = PrefixList.of(entries, Map.of("limit", column));
-    replica.request(
-        Command.newBuilder()
-            .setPutList(
-                SavedList.newBuilder()
-                    .setName("customers")
-                    .setContent(ByteString.copyFrom(list.encoded()))));
-    return plan().newestList("customers").map(ListVersion::firstEpoch).orElseThrow();
+    return Command.newBuilder()
+        .setPutList(
+            SavedList.newBuilder()
+                .setName("customers")
+                .setContent(ByteString.copyFrom(list.encoded())));
   }
 }

@@ -180,7 +180,8 @@ class PendingChangesTest {
   /** A query takes 10 counters. */
   private Command.Builder replacementLeaving(long counters) {
     ListVerdict verdict =
-        new ListVerdict(Optional.empty(), Optional.of(new Cost(counters, 0, 0, 0, 0, 0, 0, 0, 0)));
+        new ListVerdict(
+            Optional.empty(), Optional.of(new Cost(counters, 0, 0, 0, 0, 0, 0, 0, 0)), Map.of());
     return replacement("acme")
         .setListClaim(AdmissionCodec.claim(verdict, replica.state.catalog().plan().version()));
   }

@@ -112,6 +112,7 @@ public final class PlanCodec {
         .setUnit(limit.least().unit().name())
         .setLastEpoch(limit.lastEpoch())
         .setLastQuery(limit.lastQuery())
+        .addAllExemptEntries(limit.exemptEntries())
         .build();
   }
 
@@ -120,7 +121,8 @@ public final class PlanCodec {
         limit.getColumn(),
         new ColumnValue(limit.getNumber(), ColumnValue.Unit.valueOf(limit.getUnit())),
         limit.getLastEpoch(),
-        limit.getLastQuery() == 0 ? Long.MAX_VALUE : limit.getLastQuery());
+        limit.getLastQuery() == 0 ? Long.MAX_VALUE : limit.getLastQuery(),
+        List.copyOf(limit.getExemptEntriesList()));
   }
 
   /**
