@@ -16,8 +16,15 @@ An outside checker compared each choice with the last epoch's exact matching tra
 
 The deleted rule let 100 chosen queries stand in the test network, most of them coarse, and left room for an ordinary one. Now chosen queries can fill a budget, as stated ones can, and later ones get a 422. A coarse list that nobody asked for is worse than a refusal with an offer.
 
-A filter's traffic is still estimated from a sample, so its ceiling holds with a high probability, and not always.
+## With a filter
+
+A model that read the record listed what was left: a filter's ceiling rests on a sample. Two more ways past it are closed.
+
+- Four or five heavy records that the sample had by chance gave a choice 1.2 to 1.6 times too high, in a unit test. The low estimate now subtracts two standard errors, after which up to four like records count for nothing. If nothing is left, a share of the matching traffic is chosen, which cannot be too high.
+- A request just after a close went by the epoch before, even if the traffic had fallen. It now waits ([Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md)).
+
+`SteadyMixturesTest` holds every choice to the oracle's count. None of 3,544 on 60 mixtures was too high, even before the first change. No sample gives certainty: by reasoning, the worst mixture of sizes now passes the ceiling about once in 10,000 choices, where it did once in 250.
 
 ## Test
 
-`QueryChoiceTest.oneHugeRecordInTheSampleDoesNotRaiseTheChoice`, `afterAFallTheChoiceFollowsTheLastEpochAndNotTheBusiest` and `aChosenThresholdIsUsefulWhereverAUsefulOneFitsAndNeverAboveATenth`.
+`QueryChoiceTest.aFewHugeRecordsInTheSampleDoNotRaiseTheChoice`, `afterAFallTheChoiceFollowsTheLastEpochAndNotTheBusiest` and `aChosenThresholdIsUsefulWhereverAUsefulOneFitsAndNeverAboveATenth`.

@@ -799,6 +799,10 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Q-1403](Q-1403-statistics-were-not-waited-for.md). A request did not wait for the statistics that it was meant to wait for
 - [S-3902](S-3902-pairs-beside-a-port-scan.md). A distinct count's envelope was far below its traffic on a mixture
 - [S-3903](S-3903-pairs-beside-busy-hosts.md). Keys that come once were taken to grow as slowly as those that repeat
+- [K-3043](K-3043-an-offer-on-a-full-plan.md). An offer on a full plan is refused an epoch later
+- [K-3039](K-3039-ranges-admitted-while-idle.md). Ranges that an idle network admitted were degraded
+- [K-3040](K-3040-a-short-flood-on-a-low-threshold.md). A sum that gives way first might still be inside its envelope
+- [K-3046](K-3046-three-old-leads.md). A query without a window was refused for the windows' memory
 - [Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md). A request just after the close can miss a flood that no switch noticed
 - [Q-1405](Q-1405-statistics-that-had-come-were-not-used.md). A request did not use statistics that had already come
 - [Q-1701](Q-1701-offer-at-the-edge-of-the-links.md). An offered threshold was refused a moment later

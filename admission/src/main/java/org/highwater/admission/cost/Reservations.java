@@ -362,6 +362,9 @@ public final class Reservations {
       Envelope envelope = each.envelope();
       double within = matching.growthWithin(envelope);
       SwitchLoads own = priceAt(each, matching, growth);
+      if (each.query().hasPanes() && growth > Math.max(1, within)) {
+        own.withPanesOf(priceAt(each, matching, Math.max(1, within)));
+      }
       // What a list's labels cost changes with the list.
       if (growth <= within && each.listNames().isEmpty()) {
         own.scaleTo(envelope.reserved(), 1 / noiseOf(matching), SAMPLING_NOISE);

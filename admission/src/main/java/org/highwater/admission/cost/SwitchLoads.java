@@ -89,6 +89,16 @@ public final class SwitchLoads {
     return copy;
   }
 
+  /**
+   * Takes the memory and the disk of panes from another price of the same query. Switches protect a
+   * shared measurement up to its widest envelope, but a query's panes only need to hold its own.
+   */
+  public SwitchLoads withPanesOf(SwitchLoads other) {
+    windowBytes = other.windowBytes;
+    historyBytes = other.historyBytes;
+    return this;
+  }
+
   /** A copy with nothing of the other budgets. */
   SwitchLoads only(Predicate<Budget> kept) {
     SwitchLoads copy = copy();

@@ -247,6 +247,7 @@ final class AdmissionCheck {
             ? alone.copy().share(standing.promisedAt(sharing, growth))
             : model
                 .of(query, envelope, matching, widest, snapshot.growth, enrolled, places)
+                .withPanesOf(alone)
                 .share(shared);
     return together.add(shared, -1);
   }

@@ -107,14 +107,17 @@ final class EpochSample {
           : IntStream.of(rows).filter(row -> includesSwitch.test(sample.switchOf[row])).toArray();
     }
 
-    /** The large records themselves, or the uniform sample's estimate less a standard error. */
-    Amount atLeast(boolean inBytes) {
+    /**
+     * The large records themselves, or the uniform sample's estimate less so many standard errors.
+     */
+    Amount atLeast(boolean inBytes, double errors) {
       IntToDoubleFunction recordsARow =
           at -> (double) bySwitch.get(at).records() / uniform.rowsAt[at];
-      return sum(large, inBytes, at -> 1).max(sum(uniform, inBytes, recordsARow));
+      return sum(large, inBytes, at -> 1, errors).max(sum(uniform, inBytes, recordsARow, errors));
     }
 
-    private Amount sum(TrafficSample sample, boolean inBytes, IntToDoubleFunction recordsARow) {
+    private Amount sum(
+        TrafficSample sample, boolean inBytes, IntToDoubleFunction recordsARow, double errors) {
       int[] rows = rowsOf(sample);
       double total = 0;
       double variance = 0;
@@ -133,9 +136,9 @@ final class EpochSample {
         double whole = (double) (inBytes ? bySwitch.get(at).bytes() : bySwitch.get(at).packets());
         total += Math.min(whole, times * sum);
         variance += ownVariance;
-        busiest = Math.max(busiest, Math.min(whole, times * sum - Math.sqrt(ownVariance)));
+        busiest = Math.max(busiest, Math.min(whole, times * sum - errors * Math.sqrt(ownVariance)));
       }
-      return new Amount(Math.max(busiest, total - Math.sqrt(variance)), busiest);
+      return new Amount(Math.max(busiest, total - errors * Math.sqrt(variance)), busiest);
     }
 
     /** By switch, the bytes or packets that its sample shows not to match, at least. */

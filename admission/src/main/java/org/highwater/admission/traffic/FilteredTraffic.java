@@ -62,6 +62,12 @@ public final class FilteredTraffic {
   /** However many rows match, the flows that they missed may carry this part of the traffic. */
   private static final double MIN_MISSED = 0.6;
 
+  /**
+   * A low estimate is so many standard errors below the sample's. Up to four heavy records that the
+   * sample has by chance then count for nothing.
+   */
+  private static final double LOW_ERRORS = 2;
+
   /** So many rows give a part to within 1%. */
   private static final int ENOUGH_ROWS = 4_096;
 
@@ -218,12 +224,11 @@ public final class FilteredTraffic {
     double inLastWhole = unfiltered ? lastWhole.total(includesSwitch, inBytes) : 0;
     for (EpochSample epoch :
         distinct || unfiltered ? List.<EpochSample>of() : snapshot.lastEpochs) {
-      EpochSample.Amount amount =
-          epoch.new Matching(filter, lists, includesSwitch).atLeast(inBytes);
+      EpochSample.Matching inEpoch = epoch.new Matching(filter, lists, includesSwitch);
       if (epoch == lastWhole) {
-        inLastWhole = amount.total();
+        inLastWhole = inEpoch.atLeast(inBytes, LOW_ERRORS).total();
       }
-      atLeast = atLeast.max(amount);
+      atLeast = atLeast.max(inEpoch.atLeast(inBytes, 1));
       unseen =
           Math.max(unseen, epoch.largestUnseen(at -> partOfRecords(matches.sums(), at), inBytes));
     }

@@ -216,14 +216,16 @@ class QueryChoiceTest {
     assertThat(chosen.threshold().value()).isLessThanOrEqualTo(0.005 * part * BYTES);
   }
 
-  @Test
-  void oneHugeRecordInTheSampleDoesNotRaiseTheChoice() {
-    long hugeBytes = 2_000L * TestNetwork.RECORD_BYTES;
+  @ParameterizedTest
+  @CsvSource({"1, 2000", "4, 2000", "4, 350", "5, 350", "6, 350"})
+  void aFewHugeRecordsInTheSampleDoNotRaiseTheChoice(int records, long timesUsual) {
+    long hugeBytes = timesUsual * TestNetwork.RECORD_BYTES;
     network.firstRecordBytes = hugeBytes;
+    network.switchesWithFirstRecord = records;
     network.carry(RECORDS);
 
     assertThat(admit(TOP + ",'filter':{'dst_port':[53]}").threshold().value())
-        .isLessThanOrEqualTo(0.005 * (BYTES / 10 + hugeBytes));
+        .isLessThanOrEqualTo(0.005 * (BYTES / 10 + records * hugeBytes));
   }
 
   /** Each has a filter of its own, which passes a tenth of the traffic. */

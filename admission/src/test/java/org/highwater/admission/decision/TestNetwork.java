@@ -50,6 +50,8 @@ final class TestNetwork {
   /** Of the first record in switch 0's sample, which goes to the rare port. */
   long firstRecordBytes = RECORD_BYTES;
 
+  int switchesWithFirstRecord = 1;
+
   private final List<PlannedQuery> queries = new ArrayList<>();
   private final List<ListVersion> lists = new ArrayList<>();
   private final Map<Long, Cost> booked = new HashMap<>();
@@ -150,7 +152,7 @@ final class TestNetwork {
     for (int row = 0; row < Math.min(Budgets.sampleSize(0, switches), records); row++) {
       long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? rarePort : 443, 17, 0);
       long src = (long) device << 24 | random.nextInt(1 << 24);
-      long bytes = device == 0 && row == 0 ? firstRecordBytes : RECORD_BYTES;
+      long bytes = device < switchesWithFirstRecord && row == 0 ? firstRecordBytes : RECORD_BYTES;
       sample.add(
           new SampledRecord(
               0, src, 0, random.nextLong(1L << 32), header, 1, bytes, List.of(row % 4)));

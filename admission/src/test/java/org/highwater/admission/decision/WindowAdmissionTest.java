@@ -9,6 +9,7 @@ import org.highwater.core.budget.Verdict;
 import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
 
 class WindowAdmissionTest {
@@ -79,5 +80,19 @@ class WindowAdmissionTest {
         .isEqualTo(Budget.ACCURACY);
     assertThat(network.assess(query(fields + "{'absolute':7.5e9},'window_seconds':300")))
         .isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void aQueryThatSharesAWindowsMeasurementPaysForNoPaneButItsOwn() {
+    String form = "SELECT dst_ip/12 HAVING SUM(bytes) > %s WITHIN 20%%";
+    TestNetwork network = new TestNetwork().carry(20_000);
+    assertThat(network.submit(QueryText.parse(form.formatted("30000000 OVER 1m")))).isTrue();
+    network.carry(30_000);
+
+    Verdict.Admitted plain =
+        (Verdict.Admitted) network.assess(QueryText.parse(form.formatted("2500000")));
+
+    assertThat(plain.claim().shared().queries()).isEqualTo(1);
+    assertThat(plain.cost().windowBytes()).isZero();
   }
 }

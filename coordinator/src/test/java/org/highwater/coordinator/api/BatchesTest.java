@@ -78,10 +78,7 @@ class BatchesTest extends TwoNodes {
     JsonNode again = send(b, ADMIN, COSTLY, "Idempotency-Key", "k").json().get("results");
 
     assertThat(statuses(again)).isEqualTo(statuses(first)).contains(422);
-    assertThat(again.get(0)).isEqualTo(first.get(0));
-    assertThat(again.findValuesAsText("detail"))
-        .isNotEmpty()
-        .allMatch(detail -> detail.contains("Use a new key"));
+    assertThat(again).isEqualTo(first);
     assertThat(send(b, ADMIN, COSTLY.subList(0, 2), "Idempotency-Key", "k").status())
         .isEqualTo(409);
     assertThat(b.get("/v1/queries").json().get("queries")).hasSize(saved(first));

@@ -137,6 +137,24 @@ class InsideEnvelopeTest {
     assertThat(admitted).isNotEmpty();
   }
 
+  /** It comes in one step, beside other sums, and stops just short of the envelope. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 8})
+  void aLowThresholdBySourceIsAnsweredAsAskedThroughAShortFlood(int step) {
+    IntFunction<List<Row>> calm = id -> rows(60_000, () -> Row.v4(random.nextLong(200), 7, 500));
+    admit(
+        2,
+        calm,
+        Stream.concat(
+            Stream.of("SELECT src_ip HAVING SUM(packets) > 40 WITHIN 20%"),
+            withOwnFilters("SUM(bytes) > 0.5% WITHIN 10%")));
+    burst = rows(59_000, () -> Row.v4(anyAddress(), 7, 500));
+    burstStep = step;
+
+    assertThat(admitted.getFirst().query().threshold().value()).isEqualTo(40);
+    assertThat(degradedInside(calm, 2)).isEmpty();
+  }
+
   private List<String> degradedByABurstOfLongKeys(int step) {
     admit(
         1,

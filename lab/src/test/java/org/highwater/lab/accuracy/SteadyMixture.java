@@ -133,12 +133,13 @@ final class SteadyMixture {
     String key = withLength(fields.get(0));
     String other = withLength(fields.get(1));
     String measure = pick("SUM(bytes)", "SUM(packets)", "", "");
+    int percent = measure.isEmpty() ? pick(20, 25, 40) : pick(5, 10, 25);
     return "SELECT %s%s HAVING %s > %%s WITHIN %d%%%%"
         .formatted(
             measure.isEmpty() || random.nextInt(4) > 0 ? key : key + ", " + other,
             filter(),
             measure.isEmpty() ? "COUNT(DISTINCT " + other + ")" : measure,
-            measure.isEmpty() ? pick(20, 25, 40) : pick(5, 10, 25));
+            percent);
   }
 
   private String withLength(String field) {

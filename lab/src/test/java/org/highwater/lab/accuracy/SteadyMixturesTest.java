@@ -1,9 +1,12 @@
 package org.highwater.lab.accuracy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.core.query.QueryRequest.USEFUL_EPSILON;
+import static org.highwater.core.query.QueryRequest.USEFUL_SHARE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -24,6 +27,8 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
+import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.accuracy.Pipeline.Row;
 import org.highwater.lab.oracle.Demand;
@@ -56,6 +61,7 @@ class SteadyMixturesTest {
         "%d admitted, %d too low, %d degraded%n", admitted, tooLow.size(), degraded.size());
     Stream.concat(tooLow.stream(), degraded.stream()).forEach(System.out::println);
 
+    assertThat(networks).flatMap(each -> each.chosenTooHigh).isEmpty();
     assertThat(admitted).isGreaterThan(MIXTURES * QUERIES / 2);
     assertThat(tooLow).hasSizeLessThanOrEqualTo(admitted / 50);
     assertThat(tooLow.stream().filter(each -> each.contains("DISTINCT")))
@@ -71,6 +77,7 @@ class SteadyMixturesTest {
     final List<PlannedQuery> admitted = new ArrayList<>();
     final List<String> tooLow = new ArrayList<>();
     final List<String> degraded = new ArrayList<>();
+    final List<String> chosenTooHigh = new ArrayList<>();
 
     private final long seed;
     private final SteadyMixture mixture;
@@ -113,9 +120,13 @@ class SteadyMixturesTest {
       List<Query> shapes = forms.stream().map(form -> QueryText.parse(form.formatted(99))).toList();
       List<Demand> demands = demandsOf(shapes);
       AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
-      policy.refresh(stats, catalog());
+      AdmissionPolicy ofEmptyPlan = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
+      Catalog empty = catalog();
+      policy.refresh(stats, empty);
+      ofEmptyPlan.refresh(stats, empty);
       for (int i = 0; i < QUERIES; i++) {
         Demand demand = demands.get(i);
+        noteChoice(ofEmptyPlan, empty, shapes.get(i), demand);
         String threshold =
             mixture.nextThreshold(shapes.get(i).measure().isDistinct(), demand.total());
         Query query = QueryText.parse(forms.get(i).formatted(threshold));
@@ -136,6 +147,26 @@ class SteadyMixturesTest {
             tooLow.add(describe(admitted.getLast(), demand));
           }
         }
+      }
+    }
+
+    /** Of a sum that leaves its threshold and its epsilon to admission. */
+    private void noteChoice(AdmissionPolicy policy, Catalog catalog, Query shape, Demand demand) {
+      if (shape.measure().isDistinct()) {
+        return;
+      }
+      Query draft =
+          shape.withThreshold(Threshold.shareOfMatched(USEFUL_SHARE)).withEpsilon(USEFUL_EPSILON);
+      Query chosen =
+          policy.choose(new QueryRequest(draft, true, true), OptionalLong.empty(), 1, catalog);
+      double ceiling =
+          chosen.threshold() instanceof Threshold.Absolute
+              ? USEFUL_SHARE * demand.total()
+              : USEFUL_SHARE;
+      if (chosen.threshold().value() > ceiling
+          && policy.assess(chosen.withThreshold(chosen.threshold().withValue(ceiling)), catalog)
+              instanceof Verdict.Admitted) {
+        chosenTooHigh.add("mixture %d: %s had %s".formatted(seed, QueryText.print(chosen), demand));
       }
     }
 

@@ -1205,6 +1205,19 @@ class OutagesTest {
   }
 
   @Test
+  void noEpochOfAWindowIsLostWhileTheVotersWorkWithoutAnAggregator() {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'window_seconds': 60");
+    drain(0);
+    drain(1);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    cluster.coordinatorHosts().get(2).pause(100_000);
+    timeline.runUntil(timeline.nowMs() + 140_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 20)).isEmpty();
+  }
+
+  @Test
   void aRevisionWaitsForRoomOnTheDisksForFiveMinutes() {
     start(Scenario.STANDARD);
     submit("src_ip");
