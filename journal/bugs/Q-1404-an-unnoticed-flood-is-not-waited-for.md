@@ -19,7 +19,7 @@ Switches still send forecasts, which get the plan priced for a storm before its 
 
 ## Cost
 
-Statistics leave a switch 0.7 to 1.3 s after the close. A request in that time, about one in three, waits for them and for a refresh, which takes 0.1 s for 50 switches and 0.5 s for 4,000. In the epoch after a switch dies, requests wait until 3 s after the close.
+Statistics leave a switch 0.7 to 1.3 s after the close. A request in that time, about one in three, waits for them and for a refresh, which takes 0.1 s for 50 switches and 0.5 s for 4,000. In the epoch after a switch dies, requests wait until 3 s after the close. So they do in every epoch beside a switch that lags, unless it is shown as `slow` and all such carry at most 1% of the records.
 These waits were reasoned, and not timed on real processes. [The design that this undoes](../submissions-do-not-wait.md) has the alternatives. Sending a small fleet's statistics sooner would shorten the wait, and was not tried.
 
 ## Test

@@ -468,10 +468,12 @@ public final class Admission implements AutoCloseable {
   }
 
   /** The last epoch whose statistics are all in, or overdue. */
-  private static long lastToldEpoch(List<TrafficStats> recentStats, long lookedMs) {
+  private long lastToldEpoch(List<TrafficStats> recentStats, long lookedMs) {
     long closed = Epochs.at(lookedMs) - 1;
     boolean overdue = lookedMs >= Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS;
-    return overdue || !StatsCoverage.isAnyDue(recentStats, closed) ? closed : closed - 1;
+    return overdue || !StatsCoverage.isAnyDue(recentStats, closed, fleet.slowSwitches())
+        ? closed
+        : closed - 1;
   }
 
   /** Most costs depend on flows, and the envelopes of sums on packets or bytes. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
@@ -43,6 +44,9 @@ public final class StatsCoverage {
 
   /** A few switches that join or lag do not hold up admission for all the others. */
   private static final double NEGLIGIBLE_PART = 0.1;
+
+  /** Of the records. It is half of the part of envelopes that may be too low. */
+  private static final double UNAWAITED_PART = 0.01;
 
   private final Map<Integer, Long> awaitedSinceMs = new HashMap<>();
   private boolean listening;
@@ -128,9 +132,10 @@ public final class StatsCoverage {
 
   /**
    * Whether any switch that had traffic in the epoch before this one, and reports promptly, has yet
-   * to tell of the whole of this one.
+   * to tell of the whole of this one. A large fleet always has a few slow switches, which would
+   * hold up every request until the deadline. So those are left out, if they carry next to nothing.
    */
-  public static boolean isAnyDue(List<TrafficStats> held, long closedEpoch) {
+  public static boolean isAnyDue(List<TrafficStats> held, long closedEpoch, DeviceSet slow) {
     BitSet due = new BitSet();
     BitSet told = new BitSet();
     for (TrafficStats stats : held) {
@@ -144,7 +149,16 @@ public final class StatsCoverage {
       }
     }
     due.andNot(told);
-    return !due.isEmpty();
+    if (due.isEmpty() || !due.stream().allMatch(slow::contains)) {
+      return !due.isEmpty();
+    }
+    double ofAll = held.stream().mapToDouble(stats -> (double) stats.records()).sum();
+    double ofDue =
+        held.stream()
+            .filter(stats -> due.get(stats.device()))
+            .mapToDouble(stats -> (double) stats.records())
+            .sum();
+    return ofDue > UNAWAITED_PART * ofAll;
   }
 
   /** Whether the view is known to be partial, as opposed to merely out of touch for now. */

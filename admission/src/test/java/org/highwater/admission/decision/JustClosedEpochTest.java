@@ -9,6 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.Header;
@@ -18,8 +19,11 @@ import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A request comes just after a close, to a fleet whose switches sample eight records each. */
 @Timeout(60)
@@ -38,6 +42,7 @@ class JustClosedEpochTest implements Fleet {
   private final Catalog catalog =
       new TestNetwork(AdmissionSettings.withHeadroom(2), SWITCHES).catalog();
   private final List<TrafficStats> told = new CopyOnWriteArrayList<>();
+  private volatile DeviceSet slow = DeviceSet.EMPTY;
   private volatile long nowMs = Epochs.closeMs(EPOCH) - 100;
 
   @Test
@@ -64,6 +69,20 @@ class JustClosedEpochTest implements Fleet {
 
       assertThat(known.get()).isEqualTo(true);
       assertThat(admission.whenTrafficIsKnown()).isDone();
+    }
+  }
+
+  @ParameterizedTest
+  @Tag("slow")
+  @CsvSource({"0, 0, false", "0, 1, true", "0-15, 0-15, true"})
+  void itWaitsForSwitchesThatHaveYetToTellUnlessTheyAreSlowAndFew(
+      String silent, String shownSlow, boolean waits) throws Exception {
+    slow = DeviceSet.parse(shownSlow);
+    try (Admission admission = readyBeforeTheClose(1)) {
+      Future<?> known = admission.whenTrafficIsKnown();
+      tell(EPOCH, 1, DeviceSet.parse(silent));
+
+      assertThat(known.get()).as("whether it ended before its time was up").isEqualTo(!waits);
     }
   }
 
@@ -110,7 +129,16 @@ class JustClosedEpochTest implements Fleet {
     return admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total();
   }
 
+  @Override
+  public DeviceSet slowSwitches() {
+    return slow;
+  }
+
   private void tell(long epoch, int rowsOnThePort) {
+    tell(epoch, rowsOnThePort, DeviceSet.EMPTY);
+  }
+
+  private void tell(long epoch, int rowsOnThePort, DeviceSet silent) {
     StatsMessage.Builder stats =
         StatsMessage.newBuilder()
             .setEpoch(epoch)
@@ -124,6 +152,7 @@ class JustClosedEpochTest implements Fleet {
     }
     told.addAll(
         IntStream.range(0, SWITCHES)
+            .filter(id -> !silent.contains(id))
             .mapToObj(id -> TrafficStatsCodec.decode(stats.setDevice(id).build()))
             .toList());
   }
