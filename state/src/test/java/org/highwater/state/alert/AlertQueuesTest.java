@@ -26,7 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertQueuesTest {
@@ -34,12 +35,18 @@ class AlertQueuesTest {
       Comparator.comparingLong(QueuedAlert::getSequence);
   private static final AlertRule BUSY = rule(1, "eve");
   private static final AlertRule OTHER = rule(2, "desk");
+  private static final AlertRule STUCK = rule(99, "stuck");
 
   private Store store;
   private AlertQueues queues;
 
-  /** False, as in an unfinished upgrade, to reach the last limit with few alerts. */
-  private boolean usesDisk;
+  /** Why nothing more goes to the disk. Either way the last limit is reached with few alerts. */
+  enum NoDisk {
+    ROOM_USED_UP,
+    UPGRADE_UNFINISHED
+  }
+
+  private boolean usesDisk = true;
 
   @BeforeEach
   void open(@TempDir Path directory) throws IOException {
@@ -78,13 +85,29 @@ class AlertQueuesTest {
     return queues.change(List.of(BUSY, OTHER), usesDisk);
   }
 
+  /** The room is taken by a rule that no test's changes name, whose oldest page is still unsent. */
+  private void leave(NoDisk why) {
+    usesDisk = why == NoDisk.ROOM_USED_UP;
+    if (usesDisk) {
+      queues.change(List.of(STUCK), true).append(STUCK, floods(15_000, 15_000));
+      SavedAlerts.Builder saved = SavedAlerts.newBuilder().addAllQueues(queues.all());
+      queues = new AlertQueues(saved.setLastPage(2L * AlertQueues.MAX_PAGED_IN_ALL).build(), store);
+    }
+  }
+
+  private List<AlertQueue> allButTheStuck() {
+    return queues.all().stream().filter(queue -> queue.getRule() != STUCK.getNumber()).toList();
+  }
+
   private List<QueuedAlert> unsent(AlertRule rule) {
     AlertQueue queue = queues.of(rule.getNumber());
     return queue.getAlertsList().subList(queue.getSendable(), queue.getAlertsCount());
   }
 
-  @Test
-  void aQueueBeyondItsOwnersLimitKeepsEachKeysNewestAlertAndCountsTheOthers() {
+  @ParameterizedTest
+  @EnumSource
+  void aQueueBeyondItsOwnersLimitKeepsEachKeysNewestAlertAndCountsTheOthers(NoDisk why) {
+    leave(why);
     change().append(BUSY, floods(10_001, 3));
 
     assertThat(unsent(BUSY))
@@ -95,7 +118,6 @@ class AlertQueuesTest {
 
   @Test
   void everyAlertOfALongOutageIsKept() {
-    usesDisk = true;
     change().append(BUSY, floods(10_001, 10_001));
     assertThat(drain()).hasSize(20_002).isSortedAccordingTo(BY_SEQUENCE);
   }
@@ -121,7 +143,6 @@ class AlertQueuesTest {
   }
 
   private void useUpTheDiskBehindSomeFloods() {
-    usesDisk = true;
     change().append(BUSY, floods(15_000, 15_000));
     SavedAlerts.Builder saved = SavedAlerts.newBuilder().addAllQueues(queues.all());
     queues = new AlertQueues(saved.setLastPage(AlertQueues.MAX_PAGED_IN_ALL).build(), store);
@@ -136,31 +157,46 @@ class AlertQueuesTest {
     return List.copyOf(heard.values());
   }
 
-  @Test
-  void aQueueOfTooManyKeysBecomesOneSummary() {
+  @ParameterizedTest
+  @EnumSource
+  void aQueueOfTooManyKeysBecomesOneSummary(NoDisk why) {
+    leave(why);
     change().append(BUSY, floods(10_001, 10_001));
     assertThat(unsent(BUSY)).extracting(one -> one.getTrack().getFolded()).containsExactly(9_501L);
   }
 
-  @Test
-  void oneOwnerAtTheLimitFoldsNothingOfAnother() {
+  @ParameterizedTest
+  @EnumSource
+  void oneOwnerAtTheLimitFoldsNothingOfAnother(NoDisk why) {
+    leave(why);
     change().append(BUSY, floods(10_000, 3));
     change().append(OTHER, floods(10_000, 3));
-    assertThat(queues.all()).extracting(AlertQueue::getAlertsCount).containsOnly(20_000).hasSize(2);
+    assertThat(allButTheStuck())
+        .extracting(AlertQueue::getAlertsCount)
+        .containsOnly(20_000)
+        .hasSize(2);
   }
 
-  @Test
-  void manyOwnersShareOneLimitBeyondWhatEachMaySend() {
+  @ParameterizedTest
+  @EnumSource
+  void manyOwnersShareOneLimitBeyondWhatEachMaySend(NoDisk why) {
+    leave(why);
     List<AlertRule> rules = LongStream.range(0, 10).mapToObj(n -> rule(n, "owner " + n)).toList();
     rules.forEach(rule -> queues.change(rules, usesDisk).append(rule, floods(10_000, 10_000)));
-    assertThat(queues.all().stream().mapToInt(AlertQueue::getAlertsCount).sum())
+    assertThat(allButTheStuck().stream().mapToInt(AlertQueue::getAlertsCount).sum())
         .isLessThanOrEqualTo(AlertQueues.MAX_IN_ALL + 5 * 1_001);
   }
 
   /** The webhook hears requests whose replies are lost, and accepts one only now and then. */
   @ParameterizedTest
-  @ValueSource(ints = {300, 30_000})
-  void everyAlertIsHeardOrCountedAndNoneThatWasHeardStaysFiring(int keys) {
+  @CsvSource({
+    "300, ROOM_USED_UP",
+    "30000, ROOM_USED_UP",
+    "300, UPGRADE_UNFINISHED",
+    "30000, UPGRADE_UNFINISHED"
+  })
+  void everyAlertIsHeardOrCountedAndNoneThatWasHeardStaysFiring(int keys, NoDisk why) {
+    leave(why);
     Random random = new Random(keys);
     Map<String, Long> firing = new HashMap<>();
     Map<Long, QueuedAlert> heard = new LinkedHashMap<>();
