@@ -89,6 +89,7 @@ The sections below list every entry. Entries describe the code as it was at the 
 - [When an epoch is finished](finished-epochs.md)
 - [Reports are owed until an answer has them](owed-reports.md)
 - [An open epoch waits on the disk](open-epochs-on-disk.md)
+- [What paces a backlog](pace-of-a-backlog.md)
 - [Cold aggregators](cold-aggregators.md)
 - [What grew with the fleet](twenty-thousand-switches.md)
 - [Sliding windows](sliding-windows.md)

@@ -58,7 +58,7 @@ The testers' cases of F-3502, F-3503, F-3504 and R-3104 then ran once each, with
 
 ## In the simulation
 
-Seeds 1 to 6 of `UNHEALTHY_FLEET` with ample disks evicted nothing, lost no report and degraded no revision by an extension. Three had answers that a missed hash secret degraded (PF-18). Seed 1 failed the check that memory stays flat: memory and disk together were 46.7 MB in its last 30 s, after 42.5. That is not traced. `lab sim` still gives that scenario small disks, so that it covers the switches' resending.
+Seeds 1 to 6 of `UNHEALTHY_FLEET` with ample disks evicted nothing, lost no report and degraded no revision by an extension. Three had answers that a missed hash secret degraded (PF-18). Seed 1 failed the check that memory stays flat: memory and disk together were 46.7 MB in its last 30 s, after 42.5. That was [traced later](pace-of-a-backlog.md#memory-was-not-flat). `lab sim` still gives that scenario small disks, so that it covers the switches' resending.
 
 ## What it costs
 

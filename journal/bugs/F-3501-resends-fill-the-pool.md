@@ -20,3 +20,6 @@ A late frame is sent only if its home asks for it, and opens no epoch otherwise.
 
 At `e9e32387` it failed again, on four cores that other cases shared and that were 99% busy. From 35 s after the restart, four of eight first answers lacked 105 to 120 healthy switches. Only 2,454 frames were sent again, but one coordinator found no room 3,300 times and abandoned 11 merges. The cause is not traced, and it has no marked test.
 It then passed three times of three on cores of its own, twice on four and once on eight.
+
+One way to that is now closed, by reading. Late frames may not take the last eighth of the pool, but their rows could take all of it, and they are several times as large. Up to six merges decoded at once, and rows are freed only when a merge's last task has ended, which on starved cores takes long. In a run on busy cores that passed, one pool held 143 of its 168 MB.
+Beyond half of the pool, only the oldest merge of the past is now decoded. `DecoderTest.beyondHalfOfThePoolOnlyThePresentAndTheOldestMergeGetRows` fails without that. It slows a backlog only while the pool is that full.

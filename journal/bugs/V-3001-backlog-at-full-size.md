@@ -21,3 +21,5 @@ Those of [F-3502](F-3502-cut-beside-a-dead-switch.md) and [F-3504](F-3504-long-o
 `UnhealthyFleetTest.withAmpleDisksNoReportIsDroppedThroughASitesCutAndAKillOfAllCoordinators` counts 43 evictions if saved frames are dropped like any others, and none now. `PartialAnswersTest.aCostlyEpochOfABacklogIsRevisedOnceForAllTheSwitchesThatAreSendingIt` fails without the wait. The 13 epochs' loss has shown only at full size, and has no marked test.
 
 [4,000 real switches](../runs/real-fleet-on-one-schedule.md#reports-and-revisions) then lost no report through a cut and a kill of all coordinators, but the cut's epochs took 450 s. The recorded run that lost reports has not been repeated.
+
+[The trace of that run](../pace-of-a-backlog.md) showed that one revision fitted in an epoch, which the lagging switch needed. Four changes follow from it. `LargeEpochsTest.aBacklogOfSlowRevisionsIsWorkedOffAtFourAnEpoch` and `PartialAnswersTest.aCostlyEpochIsRevisedOnceForPromptSwitchesThoughExportsAreStillAwaited` fail without theirs, and `ReportLocationsTest` has the even shares. The bug stays open until a run at full size shows the gain.

@@ -202,10 +202,10 @@ public final class MergeScheduler {
   /** The oldest epoch that a window lacked, when last seen. */
   private long epochOfWindows;
 
-  /** The sizes of the epochs that are being merged, added up, and whether one of them is large. */
+  /** The sizes of the epochs that are being merged, added up, and how many of them are large. */
   private double load;
 
-  private boolean mergesALargeEpoch;
+  private int largeMerges;
 
   /** The last epoch that was large. The next one is expected to be large too. */
   private long lastLargeEpoch;
@@ -273,7 +273,7 @@ public final class MergeScheduler {
       return;
     }
     load = 0;
-    mergesALargeEpoch = false;
+    largeMerges = 0;
     epochs.forEach(
         (epoch, state) ->
             viable(state)
@@ -404,7 +404,7 @@ public final class MergeScheduler {
 
   private void addLoad(long epoch, Attempt attempt) {
     load += attempt.size;
-    mergesALargeEpoch |= timing.isLarge(epoch);
+    largeMerges += timing.isLarge(epoch) ? 1 : 0;
   }
 
   private double sizeOf(long epoch, int queries, int switches) {
@@ -416,15 +416,15 @@ public final class MergeScheduler {
   }
 
   /**
-   * Slow merges alone are no reason to ration revisions, which have a deadline too. But one merge
-   * of a large epoch occupies all processors, so another beside it would only delay both.
+   * Slow merges alone are no reason to ration revisions, which have a deadline too. But the merges
+   * of large epochs need all processors.
    */
   private boolean isShort() {
     return mesh.view().congested()
         || mesh.isOverloaded()
         || mesh.isBehindSwitches()
         || host.decoder().isCrowded()
-        || mergesALargeEpoch;
+        || largeMerges >= revisions.mostLargeMerges();
   }
 
   private static List<Attempt> provisional(EpochState state) {
@@ -657,7 +657,8 @@ public final class MergeScheduler {
     if (expected.isEmpty() || !includes(placed, expected)) {
       return;
     }
-    Shares shares = new Shares(locations, epoch, view, available, homes, isLarge);
+    Shares shares =
+        new Shares(locations, epoch, view, available, homes, isLarge, /* isOld= */ false);
     Attempt attempt = new Attempt(random.nextLong(), shares, new Reports(shares.switches()));
     attempt.stage = Stage.STANDING;
     attempt.awaited = expected;
@@ -841,7 +842,13 @@ public final class MergeScheduler {
     boolean isExtension = trigger == Trigger.EXTENSION || trigger == Trigger.MISSED_EDIT;
     Shares shares =
         new Shares(
-            locations, epoch, view, reports.switches(), _ -> new BitSet(), timing.isLarge(epoch));
+            locations,
+            epoch,
+            view,
+            reports.switches(),
+            _ -> new BitSet(),
+            timing.isLarge(epoch),
+            /* isOld= */ sinceCloseMs(epoch) > Epochs.REVISION_MS);
     Attempt attempt = new Attempt(random.nextLong(), shares, reports);
     attempt.queries = queries;
     attempt.stage = trigger == Trigger.PROVISIONAL ? Stage.PROVISIONAL : Stage.RUNNING;
@@ -973,6 +980,9 @@ public final class MergeScheduler {
       count(Trigger.COMPLETE);
     } else {
       durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
+    }
+    if (attempt.isRevision) {
+      revisions.noteDuration(epoch, now - attempt.startedMs);
     }
 
     // A merge of first answers may have left switches out for lack of time, and been overtaken.

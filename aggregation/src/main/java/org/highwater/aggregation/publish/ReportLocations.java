@@ -280,6 +280,38 @@ public final class ReportLocations {
     return shares;
   }
 
+  /**
+   * The same for an epoch whose rows are gone, so that each holder must decode its share anew. The
+   * merge waits for the largest share, so a home passes what it has beyond an even one to holders
+   * of copies that have less.
+   */
+  List<BitSet> assignEvenly(long epoch, List<String> coordinators, BitSet switches) {
+    List<BitSet> shares = assign(epoch, coordinators, switches);
+    List<BitSet> whole =
+        coordinators.stream().map(each -> readWhole(epoch, List.of(each))).toList();
+    int[] sizes = shares.stream().mapToInt(BitSet::cardinality).toArray();
+    int even = Math.ceilDiv(switches.cardinality(), Math.max(1, coordinators.size()));
+    for (int from = 0; from < sizes.length; from++) {
+      BitSet share = shares.get(from);
+      for (int id = share.nextSetBit(0);
+          id >= 0 && sizes[from] > even;
+          id = share.nextSetBit(id + 1)) {
+        int to = from;
+        for (int i = 0; i < sizes.length; i++) {
+          // One that has no share has just returned, and is slow.
+          if (whole.get(i).get(id) && sizes[i] > 0 && sizes[i] < Math.min(even, sizes[to])) {
+            to = i;
+          }
+        }
+        share.clear(id);
+        sizes[from]--;
+        shares.get(to).set(id);
+        sizes[to]++;
+      }
+    }
+    return shares;
+  }
+
   private Holding heldBy(String coordinator, long epoch) {
     return epochs
         .getOrDefault(epoch, Map.of())

@@ -61,6 +61,9 @@ public final class RevisionTiming {
   private final OwedReports owedReports;
   private final UnfinishedEpochs unfinished;
 
+  /** What the last revision of a large epoch took. */
+  private long largeRevisionMs = Long.MAX_VALUE;
+
   public RevisionTiming(
       PeerMesh mesh,
       ReportLocations locations,
@@ -113,9 +116,9 @@ public final class RevisionTiming {
    */
   private boolean awaitsMoreOfABacklog(
       long epoch, Wait wait, OwedRevision owed, BitSet available, Catalog catalog, long now) {
-    if (epoch >= unfinished.firstRecent()
-        || epoch < unfinished.firstSafe()
+    if (epoch < unfinished.firstSafe()
         || !locations.isCostlyToCopy(epoch, mesh.view().members())
+        || !hasNoDeadline(epoch, wait, available, now)
         || owed.queries().stream().anyMatch(each -> each.query().hasWindow())) {
       return false;
     }
@@ -125,9 +128,43 @@ public final class RevisionTiming {
         && now - wait.revisableSinceMs < sinceCloseMs(epoch) / 2;
   }
 
+  /**
+   * Whether the reports that a revision would add were promised none in time. Those of a switch
+   * that waits for exports may have been, and such a switch does not keep up.
+   */
+  private boolean hasNoDeadline(long epoch, Wait wait, BitSet available, long now) {
+    if (epoch < unfinished.firstRecent()) {
+      return true;
+    }
+    BitSet added = (BitSet) available.clone();
+    added.andNot(watermark.review(epoch).inAll());
+    added.andNot(expected.keepingUp());
+    // They may have come during the last revision, before they were seen.
+    long seenMs =
+        Math.min(sinceCloseMs(epoch), mesh.sinceOutageMs()) - (now - wait.revisableSinceMs);
+    return added.isEmpty() && seenMs > Epochs.LATE_REPORT_MS + Epochs.REVISION_MS;
+  }
+
+  /** Tells how long a revision took. */
+  void noteDuration(long epoch, long ms) {
+    largeRevisionMs = locations.isLarge(epoch) ? ms : largeRevisionMs;
+  }
+
+  /**
+   * How many large epochs may be merged at once. A revision leaves the processors idle while its
+   * messages travel, and a lagging switch needs one in each epoch, so one at a time never works a
+   * backlog off. A second is begun only if the last one's time would end it before the close.
+   */
+  int mostLargeMerges() {
+    return largeRevisionMs < untilCloseMs() && !watermark.isClosing(mesh.time().nowMs()) ? 2 : 1;
+  }
+
   private boolean hasTimeBeforeTheClose(long epoch) {
-    long untilCloseMs = -sinceCloseMs(Epochs.at(mesh.time().nowMs()));
-    return untilCloseMs > LARGE_REVISION_MS || !locations.isLarge(epoch);
+    return untilCloseMs() > LARGE_REVISION_MS || !locations.isLarge(epoch);
+  }
+
+  private long untilCloseMs() {
+    return -sinceCloseMs(Epochs.at(mesh.time().nowMs()));
   }
 
   private int revisionDelayMs(long epoch, Catalog catalog) {

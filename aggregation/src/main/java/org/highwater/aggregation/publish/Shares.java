@@ -27,6 +27,7 @@ final class Shares {
    *
    * @param whole switches that the view has whole, each of which goes to one that has it
    * @param homed by aggregator, further switches whose reports it is expected to get
+   * @param isOld whether the homes have probably let go of the epoch's rows
    */
   Shares(
       ReportLocations locations,
@@ -34,11 +35,16 @@ final class Shares {
       List<String> view,
       BitSet whole,
       Function<String, BitSet> homed,
-      boolean isLarge) {
+      boolean isLarge,
+      boolean isOld) {
     this.locations = locations;
     this.epoch = epoch;
     this.isLarge = isLarge;
-    Iterator<BitSet> assigned = locations.assign(epoch, view, whole).iterator();
+    Iterator<BitSet> assigned =
+        (isLarge && isOld
+                ? locations.assignEvenly(epoch, view, whole)
+                : locations.assign(epoch, view, whole))
+            .iterator();
     BitSet given = (BitSet) whole.clone();
     for (String member : view) {
       BitSet share = (BitSet) homed.apply(member).clone();

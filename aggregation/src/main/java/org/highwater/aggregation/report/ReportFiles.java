@@ -58,9 +58,6 @@ final class ReportFiles implements ReportDisk {
   static final String CLUSTER_PREFIX = "cluster-";
   private static final int HEAD_BYTES = 2 * Integer.BYTES;
 
-  /** The files take at most a quarter of the space that is left, since the log needs it more. */
-  private static final int FREE_SPACE_DIVISOR = 4;
-
   private static final int BUFFER_BYTES = 1 << 18;
 
   /**
@@ -281,11 +278,14 @@ final class ReportFiles implements ReportDisk {
     return mostBytes - totalBytes;
   }
 
-  /** Only a revision frees these files, so they must not be what leaves no room for one. */
+  /**
+   * The files take no more than they leave free. Only a revision frees them, so they must not be
+   * what leaves no room for one.
+   */
   static long shareOf(long freeBytes, long diskBytes) {
     boolean staysAmple =
         DiskRoom.of(freeBytes - 2L * SavedReports.SLICE_BYTES, diskBytes) == DiskRoom.AMPLE;
-    return staysAmple ? freeBytes / FREE_SPACE_DIVISOR : 0;
+    return staysAmple ? freeBytes : 0;
   }
 
   @Override

@@ -276,6 +276,8 @@ public final class Decoder {
       if (unused || !isHeld(cached) || isRetried) {
         oldestFirst.remove();
         cached.rows.release();
+        // Rows pin their frames, so only now does the pool show what this epoch has given back.
+        store.evictSaved();
         freed = true;
       }
     }
@@ -293,7 +295,12 @@ public final class Decoder {
   public void startTasks() {
     long now = clusterTimeMs.getAsLong();
     live.sort(Comparator.comparing(rows -> priorityOf(rows, now)));
+    long lastPastEpoch = lastPastEpochToDecode(now);
     for (EpochRows rows : live) {
+      if (priorityOf(rows, now) == Workers.Priority.OLDER_EPOCHS
+          && rows.frames().epoch() > lastPastEpoch) {
+        continue;
+      }
       long untilCloseMs = Epochs.closeMs(rows.frames().epoch()) - now;
       boolean neededSoon =
           untilCloseMs <= SORT_AHEAD_MS + TimeBudget.HEARTBEAT_MS
@@ -318,6 +325,21 @@ public final class Decoder {
         start(rows, rows.takeTask(taskBytes), now);
       }
     }
+  }
+
+  /**
+   * Rows take several times their frames' memory, and cannot be evicted before their merge has
+   * stopped. So beyond half of the pool, the past grows by one epoch's rows at most. That is the
+   * oldest at every participant, so no two merges wait for each other.
+   */
+  private long lastPastEpochToDecode(long now) {
+    if (!pool.isHalfFull()) {
+      return Long.MAX_VALUE;
+    }
+    return live.stream()
+        .filter(rows -> rows.isMerging() && priorityOf(rows, now) == Workers.Priority.OLDER_EPOCHS)
+        .mapToLong(rows -> rows.frames().epoch())
+        .reduce(Long.MAX_VALUE, Math::min);
   }
 
   private boolean hasWorkerFor(Workers.Priority priority) {

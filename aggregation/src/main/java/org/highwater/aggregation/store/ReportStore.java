@@ -49,6 +49,7 @@ public final class ReportStore {
 
   private final Map<Outcome, Counter> outcomes = new EnumMap<>(Outcome.class);
   private final Counter evicted;
+  private final Counter droppedSettled;
   private CopyQueue lastOpened = new CopyQueue();
   private LongSet revoked = LongSet.of();
   private LongFunction<BitSet> spared = epoch -> new BitSet();
@@ -81,6 +82,11 @@ public final class ReportStore {
         Counter.builder("highwater.epochs.evicted")
             .description(
                 "Past epochs whose unsaved frames were dropped for lack of memory. Switches keep them")
+            .register(metrics);
+    droppedSettled =
+        Counter.builder("highwater.epochs.settled.dropped")
+            .description(
+                "Epochs that waited only for a long silent switch, and gave up their room. Switches keep them")
             .register(metrics);
     Gauge.builder("highwater.held.report.bytes", pool, ChunkPool::usedBytes)
         .description("Reports held for merging and revising, as frames and as rows")
@@ -259,6 +265,12 @@ public final class ReportStore {
     drop(epoch);
   }
 
+  /** Drops an epoch from memory and disk. Its switches can be asked for it again. */
+  public void dropSettled(long epoch) {
+    droppedSettled.increment();
+    drop(epoch);
+  }
+
   private void drop(long epoch) {
     EpochReports dropped = epochs.remove(epoch);
     if (dropped != null) {
@@ -291,11 +303,8 @@ public final class ReportStore {
    * the pool is low all the same, unsaved spare copies go next, and this node's own switches last.
    */
   public void evict() {
-    Predicate<EpochReports> hasSavedOwn = held -> held.unsavedOwn().isEmpty();
-    evictWhile(
-        () -> wantsFramesSaved() || pool.isLow(),
-        hasSavedOwn.and(held -> held.unsavedSpares().isEmpty()));
-    evictWhile(pool::isLow, hasSavedOwn);
+    evictSaved();
+    evictWhile(pool::isLow, held -> held.unsavedOwn().isEmpty());
     evictWhile(pool::isLow, held -> !isPulled.test(held.epoch()) || pool.isNearlyFull());
     long shortBytes = pool.isNearlyFull() ? pool.bytesBeyondLow() : 0;
     // What is left is being merged, and a merge fails if its epoch is dropped.
@@ -307,6 +316,13 @@ public final class ReportStore {
         drop(held.epoch());
       }
     }
+  }
+
+  /** The first step of {@link #evict}, which loses nothing. */
+  public void evictSaved() {
+    evictWhile(
+        () -> wantsFramesSaved() || pool.isLow(),
+        held -> held.unsavedOwn().isEmpty() && held.unsavedSpares().isEmpty());
   }
 
   private void evictWhile(BooleanSupplier isShort, Predicate<EpochReports> mayGo) {

@@ -116,7 +116,7 @@ class ReportFilesTest {
 
   @Test
   void reportsDoNotTakeTheRoomThatTheirRevisionsNeed() {
-    assertThat(ReportFiles.shareOf(40L << 30, 100L << 30)).isEqualTo(10L << 30);
+    assertThat(ReportFiles.shareOf(40L << 30, 100L << 30)).isEqualTo(40L << 30);
     assertThat(ReportFiles.shareOf(390L << 20, 100L << 30)).isZero();
   }
 

@@ -150,6 +150,22 @@ class LargeEpochsTest {
         .isEmpty();
   }
 
+  /** A lagging switch needs one revision in each epoch, so only the others shorten a backlog. */
+  @Test
+  void aBacklogOfSlowRevisionsIsWorkedOffAtFourAnEpoch() {
+    SimulatedCluster cluster = started(7);
+    cluster.coordinators.forEach(each -> each.taskMs = 120);
+    cluster.switches.getFirst().pause(80_000);
+    cluster.timeline.runUntil(Epochs.startMs(EPOCH + 20));
+
+    long query = cluster.seen.queries.keySet().iterator().next();
+    assertThat(LongStream.range(EPOCH, EPOCH + 16))
+        .allMatch(epoch -> cluster.seen.revisions(query, epoch).size() == 2);
+    for (long epoch = EPOCH + 16; epoch < EPOCH + 19; epoch++) {
+      assertThat(faultsOf(cluster, epoch, cluster.enrolled())).isEmpty();
+    }
+  }
+
   /** Runs until just before the close, and returns the switches that the answers must have. */
   private static DeviceSet holdUp(SimulatedCluster cluster, Straggler straggler, long epoch) {
     if (straggler == Straggler.SEALS_LATE) {

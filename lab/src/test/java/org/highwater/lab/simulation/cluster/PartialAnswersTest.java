@@ -153,6 +153,29 @@ class PartialAnswersTest {
         .containsExactly("2-3", "");
   }
 
+  /** While some switch has yet to say whether it waits for exports, epochs have 100 s. */
+  @Test
+  void aCostlyEpochIsRevisedOnceForPromptSwitchesThoughExportsAreStillAwaited() {
+    start(Scenario.FULL_LINKS, 4, FIRST);
+    Faults faults = new Faults();
+    for (int id : List.of(2, 3)) {
+      faults.add(
+          cluster,
+          FaultKind.CUT_SWITCH,
+          id,
+          timeline.nowMs() + 1,
+          55_000,
+          new SplittableRandom(id));
+    }
+    cluster.switches.get(3).outbound.setBytesPerSecond(170_000);
+    timeline.runUntil(Epochs.startMs(FIRST) + 90_000);
+
+    long query = cluster.seen.queries.keySet().iterator().next();
+    assertThat(cluster.seen.revisions(query, FIRST))
+        .extracting(revision -> revision.answer().missing().toString())
+        .containsExactly("2-3", "");
+  }
+
   private long waitMs(long epoch) {
     long query = cluster.seen.queries.keySet().iterator().next();
     while (cluster.seen.revisions(query, epoch).isEmpty()) {
