@@ -31,7 +31,7 @@ Only the chosen design was built.
 | One claim for each coordinator, kept after it falls silent | Any coordinator's death would hold all epochs open, though its switches had moved and delivered. |
 | Pull in turns from each group of switches, so that a narrow uplink blocks nobody | Epochs between the slow and the fast ones would be half filled and evictable. Instead, recent epochs and held ones that most switches are in need no turn. |
 | Drop spare copies first | They share an arena with the home's own frames. Instead, no epoch is copied whole or written while frames take over a third of the pool. |
-| Hold a silent switch's epochs for ten minutes | A dead switch looks the same, and a series' point is due in 120 s. |
+| Hold a silent switch's epochs for ten minutes | A dead switch looks the same, and a series' point is due in 120 s. It was [built later](bugs/K-3015-long-cut.md), with a watermark of their own for series. |
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # PF-18. A switch that was cut off for minutes came back to sums, but not to distinct counts
 
-**Open.** It was once called a limit, but the promises do not except it. A switch cannot measure by a secret or a list that it has not heard of, and the answer says `missing` or `degraded`. The bound on the measurements that are kept could be lifted, and `OutagesTest.aSwitchThatMissedSeventeenEditsMinutesAgoIsRevisedInTime` is marked as expected to fail.
+**Open.** It was once called a limit, but the promises do not except it. A switch cannot measure by a secret or a list that it has not heard of, and the answer says `missing` or `degraded`. The bound on the measurements that are kept could be lifted, and `OutagesTest.aSwitchThatMissedSeventeenEditsOverTenMinutesAgoIsRevisedInTime` is marked as expected to fail. In a shorter cut no number of edits costs a switch, since its epochs [stay open](K-3015-long-cut.md), and their measurements in the plan.
 
 A switch that is cut off during a revocation or a list's change reaches a revision, but that one can be `degraded` and count a pair twice within its bound; a window that it would degrade, or a share of matching traffic whose total it would spoil, goes without it.
 

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.highwater.aggregation.publish.EpochWatermark.Review;
@@ -37,6 +38,7 @@ public final class Backfill {
 
   /** What an epoch's frames are worth, the least first. */
   private enum Worth {
+    SETTLED,
     NO_REPORT_MAY_COME,
     A_REPORT_MAY_COME,
     HOLDS_A_REPORT_THAT_NO_ANSWER_HAS,
@@ -46,6 +48,7 @@ public final class Backfill {
   private final ReportStore store;
   private final EpochWatermark watermark;
   private final OwedReports owed;
+  private final BooleanSupplier isDiskHalfFull;
   private final Set<Long> pulled = new HashSet<>();
 
   /** The past epochs of which it takes at least the reports that some answer lacks. */
@@ -57,7 +60,12 @@ public final class Backfill {
   private long firstPresent = Long.MIN_VALUE;
   private long pullsBelow;
 
-  public Backfill(ReportStore store, EpochWatermark watermark, OwedReports owed) {
+  public Backfill(
+      ReportStore store,
+      EpochWatermark watermark,
+      OwedReports owed,
+      BooleanSupplier isDiskHalfFull) {
+    this.isDiskHalfFull = isDiskHalfFull;
     this.store = store;
     this.watermark = watermark;
     this.owed = owed;
@@ -90,7 +98,15 @@ public final class Backfill {
                 askedAnew.or(without(switches, before.getOrDefault(epoch, new BitSet())));
               }
             });
-    store.cachePast(this::takes, pulled::contains, leastWorthFirst(enrolled));
+    Map<Long, Worth> worths = worths(enrolled);
+    store.cachePast(this::takes, pulled::contains, leastWorthFirst(worths));
+    // Their switch is most likely dead, so they get only room that nothing else may want soon.
+    if (isDiskHalfFull.getAsBoolean() || store.isCrowded()) {
+      worths.keySet().stream()
+          .filter(epoch -> worths.get(epoch) == Worth.SETTLED)
+          .max(Comparator.naturalOrder())
+          .ifPresent(store::dropSettled);
+    }
     return askedAnew;
   }
 
@@ -103,8 +119,21 @@ public final class Backfill {
   private boolean pull(BitSet enrolled, long roomInEpochs) {
     long room = Math.clamp(roomInEpochs, 1, MAX_PULLED);
     pulled.clear();
+    long start = watermark.windowStart();
+    pullFrom(start, room, enrolled);
+    // A silent switch may hold the window open far behind any backlog.
+    pullFrom(Math.min(watermark.firstOpenEpoch(), owed.firstComing(start)), room, enrolled);
+    for (long epoch : watermark.reviews().headMap(firstPresent).keySet()) {
+      if (pulled.size() < room && isNeeded(epoch, enrolled)) {
+        pulled.add(epoch);
+      }
+    }
+    return pulled.size() < room;
+  }
+
+  private void pullFrom(long first, long room, BitSet enrolled) {
     int unneeded = 0;
-    for (long epoch = watermark.windowStart();
+    for (long epoch = first;
         epoch < firstPresent && pulled.size() < room && unneeded < MAX_UNNEEDED;
         epoch++) {
       if (isNeeded(epoch, enrolled)) {
@@ -113,12 +142,6 @@ public final class Backfill {
         unneeded++;
       }
     }
-    for (long epoch : watermark.reviews().headMap(firstPresent).keySet()) {
-      if (pulled.size() < room && isNeeded(epoch, enrolled)) {
-        pulled.add(epoch);
-      }
-    }
-    return pulled.size() < room;
   }
 
   private boolean isNeeded(long epoch, BitSet enrolled) {
@@ -147,8 +170,7 @@ public final class Backfill {
     return epoch >= firstPresent || taken.contains(epoch);
   }
 
-  /** Of equals the newest goes first, since backlogs are merged from the oldest. */
-  private List<Long> leastWorthFirst(BitSet enrolled) {
+  private Map<Long, Worth> worths(BitSet enrolled) {
     BitSet claimants = owed.claimants();
     Map<Long, Worth> worths = new HashMap<>();
     for (long epoch : store.epochs().headMap(firstPresent).keySet()) {
@@ -159,11 +181,18 @@ public final class Backfill {
         worth = Worth.PULLED;
       } else if (lacking.intersects(review.heldWhole())) {
         worth = Worth.HOLDS_A_REPORT_THAT_NO_ANSWER_HAS;
+      } else if (epoch < watermark.firstUnsettledEpoch() && !isNeeded(epoch, enrolled)) {
+        worth = Worth.SETTLED;
       } else if (lacking.intersects(claimants)) {
         worth = Worth.A_REPORT_MAY_COME;
       }
       worths.put(epoch, worth);
     }
+    return worths;
+  }
+
+  /** Of equals the newest goes first, since backlogs are merged from the oldest. */
+  private List<Long> leastWorthFirst(Map<Long, Worth> worths) {
     return worths.keySet().stream()
         .sorted(
             Comparator.<Long, Worth>comparing(worths::get)

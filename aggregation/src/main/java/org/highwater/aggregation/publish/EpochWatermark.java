@@ -124,7 +124,7 @@ public final class EpochWatermark {
     BitSet nobody = new BitSet();
     DeviceSet last = null;
     for (PlannedQuery query : reviewedBy.plan().queries()) {
-      if (query.isActiveIn(epoch)) {
+      if (query.isActiveIn(epoch) && log.takesRevisions(query, epoch)) {
         AnswerLog.Published latest = log.latest(query.number(), epoch);
         if (latest == null && epoch >= log.firstUnpublishedEpoch(query.number())) {
           // Until its deadline, an epoch is sent to a new home whoever else is thought to have it.
@@ -247,6 +247,11 @@ public final class EpochWatermark {
   /** Reports of earlier epochs are of no more use. */
   public long windowStart() {
     return windowStart;
+  }
+
+  /** Earlier epochs are open only for switches that had been silent for long. */
+  long firstUnsettledEpoch() {
+    return Math.max(windowStart, log.settledBelowEpoch());
   }
 
   /** The first epoch that lacks some answer; at most the current one. */

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
@@ -20,8 +21,10 @@ import org.highwater.wire.message.Debts;
  *
  * <p>A switch that is heard owes the reports that the coordinators lack. A silent one owes all that
  * were in no answer when it was last heard, since their holders may have gone with it. Nothing ends
- * that claim but the switch's own word, its retirement, or {@link Epochs#LONGEST_CUT_MS} of silence
- * while the cluster works. journal/owed-reports.md has the design.
+ * that claim but the switch's own word, its retirement, or {@link Epochs#LONGEST_CLAIM_MS} of
+ * silence while the cluster works. But after {@link Epochs#LONGEST_CUT_MS} it is <em>overdue</em>:
+ * its epochs may be settled, and nothing waits for it but their end. journal/owed-reports.md has
+ * the design.
  */
 public final class OwedReports {
   /** A home tells its switches' debts this often. */
@@ -51,7 +54,8 @@ public final class OwedReports {
     /** The coordinators that went out of reach at about the time when its switches fell silent. */
     final Set<String> lostWith = new HashSet<>();
 
-    boolean mayBeCutOff = true;
+    /** Whether its switches had left before the first unfinished epoch. */
+    boolean wasAbsent;
 
     /** Whether its home has spoken since. */
     boolean isSuperseded;
@@ -61,6 +65,14 @@ public final class OwedReports {
       this.switches = switches;
       this.firstUndelivered = firstUndelivered;
       this.firstUnanswered = firstUnanswered;
+    }
+
+    boolean isOverdue() {
+      return silenceMs > Epochs.LONGEST_CUT_MS;
+    }
+
+    boolean isOver() {
+      return wasAbsent ? isOverdue() : silenceMs > Epochs.LONGEST_CLAIM_MS;
     }
 
     boolean isHeard() {
@@ -90,7 +102,7 @@ public final class OwedReports {
       debt.isSuperseded = true;
       debts.add(debt);
     }
-    debts.getLast().mayBeCutOff = false;
+    debts.getLast().wasAbsent = true;
   }
 
   /** Takes a home's statement of all the switches that it hears. */
@@ -129,21 +141,44 @@ public final class OwedReports {
     for (Debt debt : debts) {
       debt.switches.and(enrolled);
       debt.ageMs += workedMs;
-      if (debt.mayBeCutOff && debt.silenceMs < TOGETHER_MS) {
+      if (!debt.wasAbsent && debt.silenceMs < TOGETHER_MS) {
         debt.lostWith.addAll(justLost);
       }
       debt.silenceMs += Collections.disjoint(debt.lostWith, outOfReach) ? workedMs : 0;
     }
-    debts.removeIf(debt -> debt.switches.isEmpty() || debt.silenceMs > Epochs.LONGEST_CUT_MS);
+    debts.removeIf(debt -> debt.switches.isEmpty() || debt.isOver());
   }
 
   /**
-   * The first epoch from this one on that some switch owes; Long.MAX_VALUE if none does. A switch
-   * that is further behind than that, as with a clock that is hours slow, holds up nothing.
+   * The first epoch from this one on that some switch owes and is not overdue with; Long.MAX_VALUE
+   * if none does. A switch that is further behind than that, as with a clock that is hours slow,
+   * holds up nothing.
    */
   public long firstOwed(long firstUnfinished) {
+    return firstOwedBy(debt -> !debt.isOverdue(), firstUnfinished);
+  }
+
+  /**
+   * The first epoch that must stay open if the overdue switches are counted too. A restart renews
+   * their claims, so it also lies no further behind the settled epochs than a claim lasts.
+   *
+   * @param from the first epoch that is open now
+   */
+  public long firstUnfinished(long from, long firstUnsettled) {
+    return Math.clamp(
+        firstOwedBy(_ -> true, from),
+        firstUnsettled - Epochs.LONGEST_CLAIM_MS / Epochs.LENGTH_MS,
+        firstUnsettled);
+  }
+
+  /** The first epoch from this one on that a switch which is heard has yet to deliver. */
+  long firstComing(long firstUnfinished) {
+    return firstOwedBy(Debt::isHeard, firstUnfinished);
+  }
+
+  private long firstOwedBy(Predicate<Debt> counts, long firstUnfinished) {
     return debts.stream()
-        .filter(debt -> debt.firstUndelivered >= firstUnfinished)
+        .filter(debt -> counts.test(debt) && debt.firstUndelivered >= firstUnfinished)
         .mapToLong(debt -> debt.isHeard() ? debt.firstUndelivered : debt.firstUnanswered)
         .map(epoch -> Math.max(epoch, firstUnfinished))
         .reduce(Long.MAX_VALUE, Math::min);
@@ -161,7 +196,9 @@ public final class OwedReports {
 
   /** Whether one of these switches is silent, and still awaited. */
   boolean mayReturn(BitSet switches) {
-    return debts.stream().anyMatch(debt -> !debt.isHeard() && debt.switches.intersects(switches));
+    return debts.stream()
+        .anyMatch(
+            debt -> !debt.isHeard() && !debt.isOverdue() && debt.switches.intersects(switches));
   }
 
   /**

@@ -53,7 +53,7 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
     IdentityHashMap<DeviceSet, List<PlannedQuery>> byContributors = new IdentityHashMap<>();
     for (PlannedQuery query : plan.activeIn(epoch)) {
       AnswerLog.Published latest = log.latest(query.number(), epoch);
-      if (latest != null) {
+      if (latest != null && log.takesRevisions(query, epoch)) {
         byContributors
             .computeIfAbsent(
                 latest.contributors(),
@@ -98,6 +98,7 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
     for (PlannedQuery query : plan.asMeasuredEarlier(epoch).reversed()) {
       AnswerLog.Published latest = log.latest(query.number(), epoch);
       if (latest != null
+          && log.takesRevisions(query, epoch)
           && !latest.contributors().containsAll(held)
           && made.computeIfAbsent(query.number(), number -> measuredBy(plan, number, planVersions))
               .contains(query.measurement().id())) {

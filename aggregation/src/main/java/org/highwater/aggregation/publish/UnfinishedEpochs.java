@@ -98,7 +98,8 @@ public final class UnfinishedEpochs {
   }
 
   /**
-   * The first epoch that is not finished.
+   * The first epoch that is not settled. It is finished too, unless {@link
+   * OwedReports#firstUnfinished} still awaits a switch.
    *
    * @param revisableEpochs for how many epochs' time late reports are awaited without any evidence
    */

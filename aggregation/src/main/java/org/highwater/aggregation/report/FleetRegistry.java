@@ -91,6 +91,8 @@ final class FleetRegistry implements Fleet {
   /** Until the report path knows better, every epoch may be revisable. */
   private volatile long firstRevisableEpoch = 1;
 
+  private volatile long firstUnsettledEpoch = 1;
+
   FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner, SlowSwitches slow, PlanDelivery delivery) {
     this.slow = slow;
     this.delivery = delivery;
@@ -249,9 +251,11 @@ final class FleetRegistry implements Fleet {
     return revisableEpochs;
   }
 
-  void refresh(Catalog catalog, long firstUnfinishedEpoch, boolean isCaughtUp) {
+  void refresh(
+      Catalog catalog, long firstUnfinishedEpoch, long firstUnsettled, boolean isCaughtUp) {
     askAtMs = enrolled.equals(catalog.enrolled()) ? askAtMs : Long.MIN_VALUE;
     firstRevisableEpoch = firstUnfinishedEpoch;
+    firstUnsettledEpoch = firstUnsettled;
     enrolled = catalog.enrolled();
     BitSet slowAndConnected = slow.slowAt(clusterTimeMs());
     slowAndConnected.and(connected());
@@ -433,6 +437,11 @@ final class FleetRegistry implements Fleet {
   @Override
   public long firstRevisableEpoch() {
     return firstRevisableEpoch;
+  }
+
+  @Override
+  public long firstUnsettledEpoch() {
+    return firstUnsettledEpoch;
   }
 
   @Override

@@ -183,7 +183,7 @@ public final class ReportNode {
     timeMemory = log.timeMemory();
     watermark = new EpochWatermark(log, store);
     unfinished = new UnfinishedEpochs(metrics);
-    backfill = new Backfill(store, watermark, owed);
+    backfill = new Backfill(store, watermark, owed, on.disk()::isHalfFull);
     locations = new ReportLocations(store, on.largeEpochBytes());
     ingest =
         new Ingest(
@@ -617,8 +617,13 @@ public final class ReportNode {
     unfinished.claim(owed.firstOwed(start));
     // An overdue epoch's first answers may yet turn out to lack a report that is held.
     unfinished.claim(watermark.firstOpenEpoch());
-    long firstUnfinished = unfinished.first(fleet.refreshRevisableEpochs(catalog));
-    fleet.refresh(catalog, Math.max(firstUnfinished, watermark.windowStart()), log.caughtUp());
+    long firstUnsettled = Math.max(start, unfinished.first(fleet.refreshRevisableEpochs(catalog)));
+    // At the first wire version, series wait for whatever keeps an epoch unfinished.
+    long firstUnfinished =
+        log.wireVersion() == WireVersion.FIRST
+            ? firstUnsettled
+            : owed.firstUnfinished(start, firstUnsettled);
+    fleet.refresh(catalog, firstUnfinished, firstUnsettled, log.caughtUp());
   }
 
   /** The log finishes nothing before the first query. This node may not yet know a recent one. */

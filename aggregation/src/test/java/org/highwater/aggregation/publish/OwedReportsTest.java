@@ -41,6 +41,25 @@ class OwedReportsTest {
   }
 
   @Test
+  void anOverdueSwitchKeepsItsEpochsOpenThoughTheyAreSettled() {
+    owed.hear("b", statement("1", 70, 60));
+
+    work(Epochs.LONGEST_CLAIM_MS);
+    assertThat(owed.firstUnfinished(UNFINISHED, 90)).isEqualTo(60);
+    assertThat(owed.mayReturn(switches("1"))).isFalse();
+
+    work(1_000);
+    assertThat(owed.firstUnfinished(UNFINISHED, 90)).isEqualTo(90);
+  }
+
+  @Test
+  void aClaimThatRestartsRenewStaysWithinTenMinutesOfTheSettledEpochs() {
+    owed.presume(enrolled, new BitSet(), 1_000, true);
+
+    assertThat(owed.firstUnfinished(UNFINISHED, 990)).isEqualTo(870);
+  }
+
+  @Test
   void aSecondCutHasItsWholeTimeAgain() {
     owed.hear("b", statement("1", 60, 60));
     work(80_000);

@@ -28,7 +28,7 @@ class LongWindowTest {
     EpochWatermark watermark = new EpochWatermark(new ReportNodeFixture(), store);
     Catalog catalog = new Catalog(Plan.NONE, DeviceSet.parse("0"), List.of(), Set.of());
     watermark.refresh(catalog, 500, 92, _ -> new BitSet(), new BitSet());
-    Backfill backfill = new Backfill(store, watermark, new OwedReports());
+    Backfill backfill = new Backfill(store, watermark, new OwedReports(), () -> false);
     backfill.refresh(catalog.enrolled().toBitSet(), 500, 0);
     Downstream.Builder news = Downstream.newBuilder().setWindowStart(watermark.windowStart());
     backfill.describe(0, 1, _ -> false, _ -> {}, news);

@@ -43,7 +43,7 @@ final class AnswerReader implements RouteEvidence.Published {
   private final QueryState saved;
   private final Notices notices;
   private final Set<Long> queries;
-  private final long finalizedBelowEpoch;
+  private final long settledBelowEpoch;
   private final long lastPosition;
   private final LinkedHashMap<Long, Block> blocks = new LinkedHashMap<>();
   private final LinkedHashMap<Name, Parsed> parsed = new LinkedHashMap<>();
@@ -58,8 +58,8 @@ final class AnswerReader implements RouteEvidence.Published {
     this.notices = notices;
     this.answers = answers;
     this.queries = queries;
-    // This is read first, so that no revision of a final epoch lies beyond the last position.
-    finalizedBelowEpoch = answers.finalizedBelowEpoch();
+    // This is read first, so that no revision of a settled epoch lies beyond the last position.
+    settledBelowEpoch = answers.settledBelowEpoch();
     lastPosition = answers.lastPosition();
   }
 
@@ -67,7 +67,7 @@ final class AnswerReader implements RouteEvidence.Published {
   boolean isCurrent(AnswerState now, Set<Long> wanted) {
     return answers.equals(now)
         && lastPosition == now.lastPosition()
-        && finalizedBelowEpoch == now.finalizedBelowEpoch()
+        && settledBelowEpoch == now.settledBelowEpoch()
         && queries.equals(wanted);
   }
 
@@ -83,8 +83,9 @@ final class AnswerReader implements RouteEvidence.Published {
     return answers.roster;
   }
 
+  /** An alert does not wait for a switch that has been silent for long. */
   boolean mayBeRevised(long epoch) {
-    return epoch >= finalizedBelowEpoch;
+    return epoch >= settledBelowEpoch;
   }
 
   /** Reads to the end of a block. It ends where it began while a snapshot replaces the store. */

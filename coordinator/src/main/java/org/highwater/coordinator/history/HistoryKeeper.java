@@ -221,7 +221,7 @@ public final class HistoryKeeper implements AutoCloseable {
           "the series of %s are not loaded since the restore: run 'highwater backup restore-history FILE'"
               .formatted(named(history.awaited().stream().map(SavedSeries::getQuery).toList())));
     }
-    long finalized = state.answers().finalizedBelowEpoch();
+    long settled = state.answers().settledBelowEpoch();
     List<Long> overdue =
         state.queries().all().stream()
             .map(StoredQuery::planned)
@@ -229,7 +229,7 @@ public final class HistoryKeeper implements AutoCloseable {
             .filter(
                 query ->
                     history.nextMinute(query) + OVERDUE_MINUTES
-                        <= finalized / Resolution.EPOCHS_A_MINUTE)
+                        <= settled / Resolution.EPOCHS_A_MINUTE)
             .map(PlannedQuery::number)
             .toList();
     if (!overdue.isEmpty()) {
@@ -289,9 +289,9 @@ public final class HistoryKeeper implements AutoCloseable {
     return false;
   }
 
-  /** The minute of the first epoch that is not finished. Steps expire by this time. */
+  /** The minute of the first epoch that is not settled. Steps expire by this time. */
   public long nowMinute() {
-    return state.answers().finalizedBelowEpoch() / Resolution.EPOCHS_A_MINUTE;
+    return state.answers().settledBelowEpoch() / Resolution.EPOCHS_A_MINUTE;
   }
 
   private interface Turn {

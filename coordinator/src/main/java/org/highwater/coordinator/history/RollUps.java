@@ -77,12 +77,12 @@ public final class RollUps {
       return Optional.empty();
     }
     AnswerState answers = state.answers();
-    long finalized = answers.finalizedBelowEpoch();
+    long settled = answers.settledBelowEpoch();
     RollUp.Builder rolled = RollUp.newBuilder();
     int bytes = 0;
     for (StoredQuery stored : state.queries().all()) {
       PlannedQuery query = stored.planned();
-      long open = HistoryState.firstOpenMinute(query, finalized);
+      long open = HistoryState.firstOpenMinute(query, settled);
       if (bytes < FULL_BYTES
           && state.history().isRolling(query)
           && state.history().nextMinute(query) < open) {

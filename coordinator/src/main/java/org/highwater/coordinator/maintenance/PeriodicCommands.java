@@ -95,6 +95,7 @@ public final class PeriodicCommands implements Runnable {
               .tick(state.answers(), nowMs)
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setFirstRevisableEpoch(fleet.firstRevisableEpoch())
+              .setFirstUnsettledEpoch(fleet.firstUnsettledEpoch())
               .setNewSwitches(fleet.connectedSwitches().minus(state.installedSwitches()).toString())
               .setRoster(reviewRoster(nowMs))
               .setFinishesEpochs(true)

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.TimeMemory;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,16 @@ public interface AnswerLog {
   /** Earlier epochs are finished, and take no more answers. It is 0 before the first query. */
   default long finalizedBelowEpoch() {
     return 0;
+  }
+
+  /** Earlier epochs take no more answers of a query that keeps a series. */
+  default long settledBelowEpoch() {
+    return finalizedBelowEpoch();
+  }
+
+  /** Whether an answer that this query has for an unfinished epoch can get a revision. */
+  default boolean takesRevisions(PlannedQuery query, long epoch) {
+    return epoch >= settledBelowEpoch() || !query.query().isKept();
   }
 
   /** For a query of the plan: the first of its epochs that has no answer yet. */

@@ -208,6 +208,11 @@ public interface Fleet {
     return 0;
   }
 
+  /** Earlier epochs wait only for switches that have been silent for long. */
+  default long firstUnsettledEpoch() {
+    return firstRevisableEpoch();
+  }
+
   /** Whether it has just started, and its peers are still sending it the reports that it held. */
   default boolean awaitsReports() {
     return false;

@@ -14,8 +14,8 @@ public final class Epochs {
   public static final int LATE_EXPORT_MS = 90_000;
 
   /**
-   * A silent switch's reports are awaited this long. With a revision's time and a tick of the log,
-   * that is as long as a series' point may wait, which is 120 s.
+   * Series and alerts wait this long for a silent switch's reports. With a revision's time and a
+   * tick of the log, that is as long as a series' point may wait, which is 120 s.
    */
   public static final int LONGEST_CUT_MS = 90_000;
 
@@ -23,8 +23,9 @@ public final class Epochs {
   public static final int REVISION_MS = 10_000;
 
   /**
-   * A report that is known to wait keeps its epoch open for at most this long, counted while the
-   * cluster makes revisions, unless older reports keep arriving. Chosen by judgement.
+   * A report that waits, or whose switch is silent, keeps its epoch open for at most this long,
+   * counted while the cluster makes revisions, unless older reports keep arriving. Chosen by
+   * judgement.
    */
   public static final int LONGEST_CLAIM_MS = 600_000;
 

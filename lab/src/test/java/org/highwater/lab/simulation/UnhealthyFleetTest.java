@@ -141,11 +141,25 @@ class UnhealthyFleetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-3015: a cut of over 90 s loses all but its last 40 s",
-      withExceptions = AssertionError.class)
   void aSwitchLosesNothingInACutOfFiveMinutes() {
     assertNothingIsLost(WHOLE, run -> run.then(CUT_SWITCH, ANY, 300_000));
+  }
+
+  /** The coordinators have dropped the cut's epochs, and ask every switch for them again. */
+  @Test
+  void aSwitchLosesNothingInACutOfNineAndAHalfMinutesBesideADeadSwitch() {
+    assertNothingIsLost(
+        new UnhealthyFleet(true, Lag.NONE, POOL_EPOCHS, 30),
+        run -> run.then(CUT_SWITCH, ANY, 570_000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-3015: a cut of over ten minutes loses all but its last 40 s",
+      withExceptions = AssertionError.class)
+  void aSwitchLosesNothingInACutOfElevenMinutes() {
+    assertNothingIsLost(
+        new UnhealthyFleet(false, Lag.NONE, AMPLE, 5), run -> run.then(CUT_SWITCH, ANY, 660_000));
   }
 
   @Test

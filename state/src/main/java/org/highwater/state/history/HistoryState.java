@@ -75,10 +75,10 @@ public final class HistoryState {
   }
 
   /** The first minute of the query in which an epoch may still get a revision. */
-  public static long firstOpenMinute(PlannedQuery query, long finalizedBelowEpoch) {
-    return query.lastEpoch() < finalizedBelowEpoch
+  public static long firstOpenMinute(PlannedQuery query, long settledBelowEpoch) {
+    return query.lastEpoch() < settledBelowEpoch
         ? query.lastEpoch() / Resolution.EPOCHS_A_MINUTE + 1
-        : finalizedBelowEpoch / Resolution.EPOCHS_A_MINUTE;
+        : settledBelowEpoch / Resolution.EPOCHS_A_MINUTE;
   }
 
   /** The oldest epoch whose pane a series still needs; {@code Long.MAX_VALUE} if none does. */
@@ -117,21 +117,21 @@ public final class HistoryState {
   public void rollUp(
       RollUp rolled,
       LongFunction<Optional<StoredQuery>> queries,
-      long finalizedBelowEpoch,
+      long settledBelowEpoch,
       Consumer<StoredStep> files) {
     for (RolledMinute minute : rolled.getMinutesList()) {
       queries
           .apply(minute.getQuery())
           .map(StoredQuery::planned)
-          .filter(query -> isNext(minute, query, finalizedBelowEpoch))
+          .filter(query -> isNext(minute, query, settledBelowEpoch))
           .ifPresent(query -> take(minute, of(query), files));
     }
   }
 
-  private boolean isNext(RolledMinute minute, PlannedQuery query, long finalizedBelowEpoch) {
+  private boolean isNext(RolledMinute minute, PlannedQuery query, long settledBelowEpoch) {
     return isRolling(query)
         && minute.getMinute() == nextMinute(query)
-        && minute.getNextMinute() <= firstOpenMinute(query, finalizedBelowEpoch)
+        && minute.getNextMinute() <= firstOpenMinute(query, settledBelowEpoch)
         && (minute.getStepsCount() == 0
             || minute.getRun().getFirstMinute()
                 == openRun(query.number())

@@ -121,6 +121,14 @@ public final class AnswerState {
     return revisions.finalizedBelowEpoch();
   }
 
+  /**
+   * Earlier epochs can gain only a switch that has been silent for long. Series and alerts do not
+   * wait for that, so the answers of a query that keeps a series are final there.
+   */
+  public long settledBelowEpoch() {
+    return revisions.settledBelowEpoch();
+  }
+
   /** The first epoch that is kept and has an answer, or the oldest if there is none. */
   public long oldestAnsweredEpoch() {
     long oldest = oldestEpoch;
@@ -403,16 +411,20 @@ public final class AnswerState {
 
   /** Closes epochs to revisions, but never one that still lacks an answer. */
   void finalizeEpochs(Plan plan, long nowMs, Tick tick, long firstUnrolledEpoch, int wireVersion) {
-    long limit =
-        Math.min(firstUnfinished(tick, nowMs, wireVersion), revisions.firstUnpublishedEpoch(plan));
+    long limit = revisions.firstUnpublishedEpoch(plan);
     long finalized = revisions.finalizedBelowEpoch();
     if (finalized != 0) {
-      limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
+      long settled = revisions.settledBelowEpoch();
+      limit = Math.min(limit, Math.max(highestEpoch + 1, settled + EPOCHS_PER_TICK));
     } else if (plan.queries().isEmpty()) {
       // A new cluster has nothing to close, and its only clock may yet be put right.
       return;
     }
-    revisions.finalizeBelow(limit);
+    revisions.finalizeBelow(Math.min(limit, firstUnfinished(tick, nowMs, wireVersion)));
+    if (wireVersion != WireVersion.FIRST) {
+      long firstRecent = Epochs.at(nowMs) - Epochs.revisableEpochs(0);
+      revisions.settleBelow(Math.min(limit, Math.min(tick.getFirstUnsettledEpoch(), firstRecent)));
+    }
     if (revisions.finalizedBelowEpoch() > finalized) {
       panes.keepFrom(revisions.finalizedBelowEpoch(), firstUnrolledEpoch);
     }

@@ -398,7 +398,7 @@ public final class ClusterState implements ReplicatedState {
           parts.history.rollUp(
               command.getRollUp(),
               parts.queries::find,
-              parts.answers.finalizedBelowEpoch(),
+              parts.answers.settledBelowEpoch(),
               unwrittenSteps::add);
       case RESTORE_STEPS ->
           command.getRestoreSteps().getStepsList().stream()

@@ -741,8 +741,7 @@ final class RequestApplier {
   private long firstEpoch(Command command, long noticeMs) {
     long afterNotice = Epochs.at(presentMs(command) + noticeMs - 1) + 1;
     return Math.max(
-        Math.max(afterNotice, parts.answers.highestEpoch() + 2),
-        parts.answers.revisions.finalizedBelowEpoch());
+        Math.max(afterNotice, parts.answers.highestEpoch() + 2), parts.answers.settledBelowEpoch());
   }
 
   private long lastEpoch(Command command) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * window these are the contributors of its last epoch, and {@link PaneTable} checks the others.
  *
  * <p>For that it remembers the newest revision of every answer in the epochs that are not yet
- * finalized. A finalized epoch takes nothing more.
+ * finalized. A finalized epoch takes nothing more. A <em>settled</em> one takes nothing more for a
+ * query that keeps a series, whose points are due sooner than a silent switch is given up.
  */
 final class Revisions {
   private final ConcurrentNavigableMap<Long, Map<Long, Published>> byEpoch =
@@ -40,9 +41,11 @@ final class Revisions {
   private final Map<String, DeviceSet> recentSets = new HashMap<>();
 
   private volatile long finalizedBelowEpoch;
+  private volatile long settledBelowEpoch;
 
   Revisions(SavedAnswers saved) {
     finalizedBelowEpoch = saved.getFinalizedBelowEpoch();
+    settledBelowEpoch = Math.max(finalizedBelowEpoch, saved.getSettledBelowEpoch());
     firstUnpublished.putAll(saved.getFirstUnpublishedMap());
     List<DeviceSet> sets = saved.getContributorSetsList().stream().map(DeviceSet::parse).toList();
     for (AnswerHead head : saved.getHeadsList()) {
@@ -77,9 +80,14 @@ final class Revisions {
     return finalizedBelowEpoch;
   }
 
+  long settledBelowEpoch() {
+    return settledBelowEpoch;
+  }
+
   /** Whether the answer is the next revision, as defined above. */
   boolean isNext(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
-    if (head.getEpoch() < finalizedBelowEpoch || !query.isActiveIn(head.getEpoch())) {
+    long firstOpen = query.query().isKept() ? settledBelowEpoch : finalizedBelowEpoch;
+    if (head.getEpoch() < firstOpen || !query.isActiveIn(head.getEpoch())) {
       return false;
     }
     Published before = latest(head.getQuery(), head.getEpoch());
@@ -104,14 +112,20 @@ final class Revisions {
     firstUnpublished.put(query.number(), Math.max(epoch, firstUnpublishedEpoch(query)));
   }
 
-  /** For epochs that have no answer. Returns whether any of them was finalized. */
+  /** For epochs that have no answer. Returns whether any of them was closed. */
   boolean reopenFrom(long epoch) {
-    boolean wasFinalized = epoch < finalizedBelowEpoch;
+    boolean wasClosed = epoch < settledBelowEpoch;
     finalizedBelowEpoch = Math.min(finalizedBelowEpoch, epoch);
-    return wasFinalized;
+    settledBelowEpoch = Math.min(settledBelowEpoch, epoch);
+    return wasClosed;
+  }
+
+  void settleBelow(long epoch) {
+    settledBelowEpoch = Math.max(settledBelowEpoch, epoch);
   }
 
   void finalizeBelow(long epoch) {
+    settleBelow(epoch);
     finalizedBelowEpoch = Math.max(finalizedBelowEpoch, epoch);
     byEpoch.headMap(finalizedBelowEpoch).clear();
     recentSets.clear();
@@ -134,7 +148,8 @@ final class Revisions {
     saved
         .addAllContributorSets(sets.keySet())
         .putAllFirstUnpublished(new TreeMap<>(firstUnpublished))
-        .setFinalizedBelowEpoch(finalizedBelowEpoch);
+        .setFinalizedBelowEpoch(finalizedBelowEpoch)
+        .setSettledBelowEpoch(settledBelowEpoch > finalizedBelowEpoch ? settledBelowEpoch : 0);
   }
 
   private void put(AnswerHead head, DeviceSet contributors) {

@@ -205,6 +205,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public long settledBelowEpoch() {
+    return state.answers().settledBelowEpoch();
+  }
+
+  @Override
   public long firstUnpublishedEpoch(long query) {
     return state.firstUnpublishedEpoch(query);
   }

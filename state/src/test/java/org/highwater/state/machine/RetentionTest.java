@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.SavedPane;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
@@ -65,6 +69,48 @@ class RetentionTest {
 
       assertThat(replica.state.answers().finalizedBelowEpoch() > open).isEqualTo(isFinished);
     }
+  }
+
+  /** A coordinator of the earlier release, which settles nothing, may apply the same log. */
+  @ParameterizedTest
+  @CsvSource({"9, 1", "10, 0"})
+  void aSettledEpochTakesRevisionsOnlyOfQueriesWithoutASeries(
+      int wireVersion, int revisionOfTheKept, @TempDir Path directory) throws IOException {
+    try (Replica replica = new Replica(directory)) {
+      SavedCluster.Builder cluster =
+          SavedCluster.newBuilder().setEnrolled("0-15").setWireVersion(wireVersion);
+      replica.apply(
+          Command.newBuilder()
+              .setForm(
+                  Form.newBuilder()
+                      .setUnixMs(replica.nowMs)
+                      .setAdminTokenSha256(Replica.ADMIN_HASH)
+                      .setCluster(cluster)));
+      long plain = replica.submit().number();
+      long kept =
+          replica.submit("SELECT dst_ip HAVING SUM(bytes) > 1000000 WITHIN 0.1 KEEP 1d").number();
+      replica.run(6);
+      long epoch = replica.state.catalog().plan().versionsOf(kept).getFirst().firstEpoch();
+      replica.publish(withPane(Samples.answer(kept, epoch, 0, "0-14")));
+      replica.nowMs += 120_000;
+      Tick.Builder tick = Tick.newBuilder().setRetentionMs(HOUR_MS).setFinishesEpochs(true);
+      replica.apply(
+          Command.newBuilder()
+              .setTick(tick.setFirstRevisableEpoch(epoch).setFirstUnsettledEpoch(epoch + 1)));
+
+      replica.publish(
+          Samples.answer(plain, epoch, 1, "0-15"),
+          withPane(Samples.answer(kept, epoch, 1, "0-15")));
+
+      AnswerState answers = replica.state.answers();
+      assertThat(answers.revisions.latest(plain, epoch).revision()).isEqualTo(1);
+      assertThat(answers.revisions.latest(kept, epoch).revision()).isEqualTo(revisionOfTheKept);
+    }
+  }
+
+  private static Answer withPane(Answer answer) {
+    return answer.withPane(
+        new SavedPane(new byte[1], List.of()), null, new Answer.Traffic(0, 0), DeviceSet.EMPTY);
   }
 
   /** Its first hour begins with an hour of epochs that have no answer. */

@@ -187,6 +187,7 @@ public final class CoordinatorProcess {
                       .setRetentionMs(RETENTION_MS)
                       .setKeysOnDisk(keysOnDisk)
                       .setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch())
+                      .setFirstUnsettledEpoch(requireNonNull(node).fleet().firstUnsettledEpoch())
                       .setNewSwitches(
                           namesSwitches
                               ? requireNonNull(node).fleet().connectedSwitches().toString()
@@ -258,6 +259,10 @@ public final class CoordinatorProcess {
 
   boolean hasFinished(long epoch) {
     return epoch < requireNonNull(replica).state.answers().finalizedBelowEpoch();
+  }
+
+  boolean hasSettled(long epoch) {
+    return epoch < requireNonNull(replica).state.answers().settledBelowEpoch();
   }
 
   boolean knowsTime() {

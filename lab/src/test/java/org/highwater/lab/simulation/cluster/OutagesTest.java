@@ -58,6 +58,9 @@ class OutagesTest {
   private static final long FIRST = Epochs.at(Timeline.START_MS);
   private static final long EPOCH = FIRST + 3;
 
+  /** After a cut of so many epochs, its first ones are finished. */
+  private static final int BEYOND_A_CLAIM = 128;
+
   private Timeline timeline;
   private SimulatedCluster cluster;
   private int requests;
@@ -526,35 +529,43 @@ class OutagesTest {
 
   @Test
   void aSwitchThatMissedSixteenEditsMinutesAgoIsRevisedInTime() {
-    assertThat(missingLongAfterEdits(16)).isEmpty();
+    assertThat(missingLongAfterEdits(16, 24)).isEmpty();
+    assertThat(missingLongAfterEdits(16, BEYOND_A_CLAIM)).isEmpty();
   }
 
   @Test
   void aSwitchThatMissedSeventeenMeasurementsIsMissingUntilItHasThePlan() {
-    assertThat(missingLongAfterEdits(17)).hasSize(3).allMatch(each -> each.endsWith("lacks 0"));
+    assertThat(missingLongAfterEdits(17, BEYOND_A_CLAIM))
+        .hasSize(3)
+        .allMatch(each -> each.endsWith("lacks 0"));
     timeline.runUntil(timeline.nowMs() + Epochs.LENGTH_MS);
-    assertThat(missingFrom(EPOCH + 26, EPOCH + 26)).isEmpty();
+    assertThat(missingFrom(EPOCH + BEYOND_A_CLAIM + 2, EPOCH + BEYOND_A_CLAIM + 2)).isEmpty();
   }
 
   @Test
   @ExpectedToFail(
       value = "PF-18: only 16 superseded measurements are kept",
       withExceptions = AssertionError.class)
-  void aSwitchThatMissedSeventeenEditsMinutesAgoIsRevisedInTime() {
-    assertThat(missingLongAfterEdits(17)).isEmpty();
+  void aSwitchThatMissedSeventeenEditsOverTenMinutesAgoIsRevisedInTime() {
+    assertThat(missingLongAfterEdits(17, BEYOND_A_CLAIM)).isEmpty();
   }
 
-  private List<String> missingLongAfterEdits(int edits) {
+  @Test
+  void aSwitchThatMissedSeventeenEditsMinutesAgoIsRevisedInTime() {
+    assertThat(missingLongAfterEdits(17, 24)).isEmpty();
+  }
+
+  private List<String> missingLongAfterEdits(int edits, int cutEpochs) {
     start(Scenario.STANDARD);
     submit("src_ip");
     timeline.runUntil(Epochs.startMs(EPOCH));
-    cutOffUntil(0, Epochs.closeMs(EPOCH + 24));
+    cutOffUntil(0, Epochs.closeMs(EPOCH + cutEpochs));
     for (int n = 0; n < edits; n++) {
       leaveOutOfTheFirstQuery(100 + n);
       timeline.runUntil(timeline.nowMs() + 400);
     }
-    timeline.runUntil(Epochs.closeMs(EPOCH + 24) + Epochs.REVISION_MS);
-    return missingFrom(EPOCH + 22, EPOCH + 24);
+    timeline.runUntil(Epochs.closeMs(EPOCH + cutEpochs) + Epochs.REVISION_MS);
+    return missingFrom(EPOCH + cutEpochs - 2, EPOCH + cutEpochs);
   }
 
   @Test
@@ -1243,26 +1254,65 @@ class OutagesTest {
   }
 
   @Test
-  void aDeadSwitchKeepsNoEpochOpenBeyondItsTime() {
+  void aDeadSwitchKeepsNoEpochUnsettledBeyondItsTime() {
     start(Scenario.STANDARD);
     submit("src_ip");
     timeline.runUntil(Epochs.startMs(EPOCH));
     cluster.network.crash(cluster.switches.get(0), false);
     timeline.runUntil(Epochs.startMs(EPOCH) + 99_000);
-    assertThat(cluster.coordinators).noneMatch(each -> each.hasFinished(EPOCH));
+    assertThat(cluster.coordinators).noneMatch(each -> each.hasSettled(EPOCH));
     timeline.runUntil(Epochs.startMs(EPOCH) + 107_000);
-    assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(EPOCH));
+    assertThat(cluster.coordinators).allMatch(each -> each.hasSettled(EPOCH));
 
     // Its claim has ended, so later epochs have only the time that any late report gets.
     long later = EPOCH + 20;
     timeline.runUntil(Epochs.closeMs(later) + 39_000);
-    assertThat(cluster.coordinators).noneMatch(each -> each.hasFinished(later));
+    assertThat(cluster.coordinators).noneMatch(each -> each.hasSettled(later));
+    timeline.runUntil(Epochs.closeMs(later) + 47_000);
+    assertThat(cluster.coordinators).allMatch(each -> each.hasSettled(later));
+  }
+
+  @Test
+  void aDeadSwitchKeepsNoEpochOpenBeyondTenMinutes() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    cluster.network.crash(cluster.switches.get(0), false);
+    timeline.runUntil(Epochs.startMs(EPOCH) + 599_000);
+    assertThat(cluster.coordinators).noneMatch(each -> each.hasFinished(EPOCH));
+    timeline.runUntil(Epochs.startMs(EPOCH) + 607_000);
+    assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(EPOCH));
+
+    long later = EPOCH + 120;
     timeline.runUntil(Epochs.closeMs(later) + 47_000);
     assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(later));
   }
 
   @Test
-  void aSwitchThatDiesWhileACoordinatorIsDownKeepsNoEpochOpenForLonger() {
+  void aLongCutDelaysNoSeriesAndCostsOtherQueriesNothing() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    submit("dst_ip", ", 'keep_days': 1");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    long healMs = Epochs.startMs(EPOCH + 48);
+    cutOffUntil(0, healMs);
+    long minute = Epochs.startMs(EPOCH) / 60_000;
+    timeline.runUntil((minute + 1) * 60_000 + 120_000);
+    PlannedQuery kept = cluster.seen.plan().versionsOf(2).getLast();
+    assertThat(cluster.seen.state().history().completeBelowMinute(kept)).isGreaterThan(minute);
+
+    timeline.runUntil(healMs + 60_000);
+
+    for (long epoch = EPOCH; epoch < EPOCH + 48; epoch++) {
+      assertThat(cluster.seen.revisions(1, epoch).getLast().answer().missing()).hasToString("");
+    }
+    assertThat(cluster.seen.revisions(2, EPOCH)).hasSize(1);
+    assertThat(missingFrom(EPOCH + 42, EPOCH + 48)).isEmpty();
+    assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(EPOCH + 48));
+  }
+
+  @Test
+  void aSwitchThatDiesWhileACoordinatorIsDownKeepsNoEpochUnsettledForLonger() {
     start(Scenario.STANDARD);
     submit("src_ip");
     cluster.network.crash(cluster.coordinatorHosts().get(2), false);
@@ -1271,11 +1321,11 @@ class OutagesTest {
     cluster.network.crash(cluster.switches.get(0), false);
 
     timeline.runUntil(Epochs.startMs(EPOCH + 2) + 107_000);
-    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasFinished(EPOCH + 2));
+    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasSettled(EPOCH + 2));
   }
 
   @Test
-  void aRestartBesideALongDeadSwitchAndADeadCoordinatorKeepsNoEpochOpenForLonger() {
+  void aRestartBesideALongDeadSwitchAndADeadCoordinatorKeepsNoEpochUnsettledForLonger() {
     start(Scenario.STANDARD);
     submit("src_ip");
     cluster.network.crash(cluster.switches.get(0), false);
@@ -1285,7 +1335,7 @@ class OutagesTest {
     cluster.coordinatorHosts().subList(0, 2).forEach(Host::start);
 
     timeline.runUntil(Epochs.startMs(EPOCH + 30) + 110_000);
-    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasFinished(EPOCH + 30));
+    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasSettled(EPOCH + 30));
   }
 
   @Test
