@@ -79,7 +79,8 @@ Few have the three alternating runs that we meant to make.
 
 **Stalls.** The best of the four runs was of an earlier commit, and the worst, with a wait of 7.3 s, had a busy host. So we have not shown that stalls are better than in 0.2.0 on one machine.
 The traces show two causes. A silence of 750 ms still moves the stalled coordinator's switches, which then send their reports again. And when it wakes, a provisional merge starts before it has read its sockets, and holds the processors while the rest arrive.
-In 13 of the 17 epochs that lacked switches, the last merge began at about 2,420 ms, usually just after a fuller one had been withdrawn because switches had moved, at times only four to six. That withdrawal is the next thing to remove.
+In 13 of the 17 epochs that lacked switches, the last merge began at about 2,420 ms, usually just after a fuller one had been withdrawn because switches had moved, at times only four to six. We tried letting that merge wait for the moved reports, or go on without them, and starting a second provisional merge without a pause in the seals. In one run on a busy host, 8 of 16 epochs lacked over 0.1% of the switches and 8 were late, so neither was kept.
+The provisional merge that began at the coordinator's return was not even prepared a second later: the woken coordinator decodes its backlog, on cores that all five share.
 
 **A storm with two of five killed,** in one site and with a dead switch, ran twice on each release, alternately: `lab bench storm-up --profile kestrel --seed 811203 --recorded --coordinators 5 --dead 3999 --fault kill-two --oracle-seconds 0 --warm-up 4`.
 All four passed with 497 queries, 99.24% `ok`, at least 99.9% of the switches, and no answer late, missing or found wrong. None was counted exactly. The new code's first run had the busiest host, and one epoch's revisions fewer, which we did not trace.
@@ -104,5 +105,5 @@ Three tests forced the cutoff with a clock that was 1.9 s slow. Such a switch is
 A model that had not written the change read these. It found the three that force the cutoff as strict, and **two weaker**: that property of `TimeBudgetTest` has no successor, and the slow merge's replacement slows its tasks, where the old test held its commit for 1.5 s. A commit that slow after the cutoff is now late in every epoch, where the learned cutoff saved all but the first. Both are counted under K-16.
 It also counted 8,238 answers and revisions exactly through aimed faults on real processes, and found none wrong, but could not confirm that its starved runs had large epochs. Two of its leads are not followed up: a switch whose seal lies unread at a stalled home can expire from the awaited set (4 of 25 such epochs), and `WindowQueue` proposes a provisional merge's window at once if that follows an unanswered epoch.
 
-A second such model found four older tests of folding reports weaker in effect, since they now run without the disk that production uses. `LargeEpochsTest` runs 16 seeds of faults, where it ran 24.
+A second such model found four older tests of folding reports weaker in effect, since they now run without the disk that production uses. 
 No second reader has seen the replaced tests of suspicion, the chunk pool, saved reports, refused changes and departed labels, nor `ConsoleCoverageIT`, whose panel had depended on which key the clock made the largest.

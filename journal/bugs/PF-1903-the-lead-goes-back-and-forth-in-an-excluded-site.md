@@ -1,6 +1,6 @@
 # PF-1903. Two coordinators of an excluded site pass the lead back and forth
 
-**Open.** A cut between the leader's site and one other can make an answer late. The exchange of the lead is fixed in the simulation, and the real run has not been repeated.
+**Open.** A cut between the leader's site and one other can make an answer late. The exchange of the lead is fixed. What is left is the time that a second merge takes.
 
 ## How it showed
 
@@ -26,3 +26,13 @@ At a round trip of 300 ms the hand-over comes up to 210 ms later.
 ## Test
 
 `SuspicionTest.theLeadLeavesASiteThatIsOutOfTheViewInOneStep` had two changes of leader in two of its seven runs, and now has at most one. At `a666d43f`, `lab sim --scenario FAR_SITES --kinds KILL_A_THIRD,CUT_FROM_PEERS --seeds 1-300` fails one seed, 27, in a like way: two coordinators are cut off within 130 ms of a close, and a first answer lacks two healthy switches. That seed passed at `ef18d310`, and its cause was not traced.
+
+## What is left
+
+The real run was repeated at `db866813`, at a load of 10 to 40. The lead moved once, and every first answer had every switch. The cut's epoch was first read after 2,856 ms, and at two coordinators after 3,156 and 3,539.
+The view first left out the site that was not heard, and 180 ms later the deaf one, since a tie goes against whoever complains of nothing. So the lead had moved for nothing.
+
+We let a tie spare the log's leader. In 54 simulated one-way cuts at 280 ms, late epochs fell from three to one, but those that lacked switches rose from five to seven. It was not kept.
+Noticing takes 540 ms there, a merge 880 and a commit 630. So a cut from about 500 ms after the close leaves only the last resort, whoever leads.
+
+`SuspicionTest.aOneWayCutFromTheLeadersSiteCostsNoDeadlineOverLongRoundTrips` is marked.

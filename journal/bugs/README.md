@@ -205,6 +205,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 
 ## Reports and the merge
 
+- [K-3017](K-3017-an-overdue-epoch-got-no-turn.md). An epoch whose merge failed had no answer for as long as processors were short
+- [K-3030](K-3030-two-deaths-in-a-storm.md). When two of five coordinators die in a storm, that epoch can be late (open)
+- [K-3033](K-3033-cubic-across-sites.md). With the kernel's default, slight packet loss between sites made answers late
 - [R-1](R-1-stale-coordinator-gives-wrong-labels.md). A coordinator whose log was behind put the wrong labels into an `ok` answer
 - [R-2](R-2-flood-hides-its-switch.md). A scan or a flood took the switch where it entered out of every answer
 - [R-3](R-3-one-victim-on-one-core.md). A spread flood on one victim was merged on one core
@@ -855,7 +858,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [V-3003](V-3003-revisions-degraded-by-dropped-reports.md). Coordinators drop reports that a revision needs (open)
 - [V-3004](V-3004-slow-return-after-a-power-cut.md). After all coordinators restart, a large fleet's answers are late and lack switches (open)
 - [V-3005](V-3005-a-cold-clusters-first-answers.md). A cold cluster's first answers have a fifth of the switches, and one is late (open)
-- [V-3007](V-3007-submissions-take-seconds.md). Submissions take 1.9 s at the median in a large fleet (open)
+- [V-3007](V-3007-submissions-take-seconds.md). Submissions got no reply within the client's 30 s
 - [V-3008](V-3008-the-mix-one-by-one.md). Submitting 500 queries one by one takes over 27 s (open)
 - [R-4402](R-4402-restart-beside-a-dead-switch-and-coordinator.md). A restart beside a long-dead switch and a dead coordinator stopped every series for ten minutes
 - [PF-4102](PF-4102-cancelled-windows-fill-the-heap.md). While epochs stayed open, cancelled windows filled the heap

@@ -111,7 +111,7 @@ final class Merge {
     catalog = host.log().catalog();
     answers = new AnswerBuilder(request.getEpoch(), catalog, host.clusterTimeMs());
     rows = host.decoder().acquire(request.getEpoch(), catalog.plan());
-    isUrgent = !request.getRevision() && sinceCloseMs() < Epochs.LENGTH_MS;
+    isUrgent = request.getUrgent() || (!request.getRevision() && sinceCloseMs() < Epochs.LENGTH_MS);
     if (isUrgent) {
       rows.keepUrgent();
     }

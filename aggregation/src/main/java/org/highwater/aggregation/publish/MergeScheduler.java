@@ -292,6 +292,10 @@ public final class MergeScheduler {
       considerOpenEpoch(lastClosed + 1, catalog, now);
     }
     catchUpWindows(lastClosed, catalog, now);
+    if (watermark.firstOpenEpoch() < lastClosed && isOverdue(lastClosed, catalog)) {
+      // While each merge lasts until the next close, there is never a quiet moment with room.
+      consider(watermark.firstOpenEpoch(), catalog, now);
+    }
     if (isQuiet()) {
       // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
       long recent = lastClosed + 1 - EpochWatermark.REVISABLE_EPOCHS;
@@ -504,6 +508,10 @@ public final class MergeScheduler {
         .filter(earlier -> owesRevision(earlier, catalog))
         .findFirst()
         .orElse(0L);
+  }
+
+  private boolean isOverdue(long epoch, Catalog catalog) {
+    return sinceCloseMs(epoch) >= Epochs.DEADLINE_MS && lacksAnswers(epoch, catalog);
   }
 
   private boolean lacksAnswers(long epoch, Catalog catalog) {
@@ -889,6 +897,8 @@ public final class MergeScheduler {
     attempt.shares.describe(request, host.log().catalog(), host.log()::isLeader);
     if (!attempt.isRevision) {
       request.addAllGuesses(merges.guessScans(epoch, attempt.queries));
+      request.setUrgent(
+          epoch == watermark.firstOpenEpoch() && state.firstRequest.getEpoch() == epoch);
     }
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     for (PlannedQuery query : attempt.queries) {

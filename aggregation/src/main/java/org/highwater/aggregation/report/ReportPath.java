@@ -95,7 +95,11 @@ public final class ReportPath implements AutoCloseable {
     Connection.Dialer dialer =
         (address, listener) ->
             new TlsConnection(listener, this::run)
-                .dial(address, tls.get(), peerThreads, pipeline -> {});
+                .dial(
+                    address,
+                    tls.get(),
+                    peerThreads,
+                    each -> KernelSockets.chooseBbr(each.channel()));
     ReportNode.Environment environment =
         new ReportNode.Environment(
             clock,

@@ -26,6 +26,7 @@ import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsConnection.DialOptions;
 import org.highwater.wire.tls.Identity;
@@ -90,10 +91,11 @@ final class ChannelClient implements Connection.Listener {
     DialOptions options =
         new DialOptions(CONNECT_TIMEOUT_MS, HANDSHAKE_TIMEOUT_MS, LinkMessage.MAX_BYTES);
     connection.whenDialled(() -> {}, this::abort);
-    connection.dial(address, options, authorizer.client().get(), thread, this::watchForSilence);
+    connection.dial(address, options, authorizer.client().get(), thread, this::prepare);
   }
 
-  private void watchForSilence(ChannelPipeline socket) {
+  private void prepare(ChannelPipeline socket) {
+    KernelSockets.chooseBbr(socket.channel());
 
     socket.addFirst(
         new IdleStateHandler(MAX_SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS) {

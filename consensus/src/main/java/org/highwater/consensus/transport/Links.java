@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -26,6 +25,7 @@ import org.highwater.consensus.seats.Seats;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ public final class Links implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           2,
           new DefaultThreadFactory("log-link", true, Thread.MAX_PRIORITY),
-          NioIoHandler.newFactory());
+          KernelSockets.handlers());
   private final EventLoop controlLoop = loops.next();
   private final EventLoop bulkLoop = loops.next();
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a coordinator's absence from the view costs. Seed 7 has five coordinators. */
 @Tag("slow")
@@ -96,6 +97,31 @@ class SuspicionTest {
     }
 
     assertThat(changes).contains(1).allMatch(each -> each <= 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-1903: at 280 ms, a cut in mid-merge leaves no time to notice it and merge again",
+      withExceptions = AssertionError.class)
+  void aOneWayCutFromTheLeadersSiteCostsNoDeadlineOverLongRoundTrips() {
+    for (int sinceCloseMs = 100; sinceCloseMs <= 600; sinceCloseMs += 100) {
+      start(Scenario.FAR_SITES, 7, -2 * Epochs.LENGTH_MS);
+      for (Host from : cluster.coordinatorHosts()) {
+        cluster.coordinatorHosts().stream()
+            .filter(to -> !cluster.siteOf(from).contains(to))
+            .forEach(to -> cluster.network.way(from, to).delayMs = 140);
+      }
+      timeline.runUntil(Epochs.closeMs(EPOCH) + sinceCloseMs);
+      List<Host> near = cluster.siteOf(requireNonNull(cluster.consensus.leader()));
+      Host far =
+          cluster.coordinatorHosts().stream()
+              .filter(each -> !near.contains(each))
+              .findFirst()
+              .orElseThrow();
+      near.forEach(from -> cluster.siteOf(far).forEach(to -> cluster.network.way(from, to).cuts++));
+
+      assertWholeAnswersOnTime();
+    }
   }
 
   private int changesOfLeaderUntil(long endMs) {

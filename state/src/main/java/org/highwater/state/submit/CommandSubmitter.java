@@ -89,6 +89,12 @@ public final class CommandSubmitter {
   private final Counter retries;
   private final Lock turns = new ReentrantLock(true);
 
+  /**
+   * Commands share one wait for an election. Or each of those in a queue would hold its thread for
+   * a wait of its own, and the last would get its refusal after its client had gone.
+   */
+  private volatile long refusesUntilNanos = System.nanoTime();
+
   private boolean catchingUp;
   private @Nullable CompletableFuture<Void> nextCatchUp;
 
@@ -182,7 +188,11 @@ public final class CommandSubmitter {
 
     boolean isTimeKnown = knowsTime.getAsBoolean();
     String consequence = sent == 0 ? "nothing was saved" : "it is not known whether this was saved";
-    if (sent == ATTEMPTS || paused == PAUSES) {
+    boolean isRefusing = !log.inTouch() && System.nanoTime() - refusesUntilNanos < 0;
+    if (sent == ATTEMPTS || paused == PAUSES || isRefusing) {
+      if (!log.inTouch()) {
+        refusesUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PAUSES * PAUSE_MS);
+      }
       outcome.completeExceptionally(noQuorum(consequence));
     } else if (!log.inTouch() || !(isTimeKnown || TIMELESS.contains(command.getKindCase()))) {
       // Sent now, it might commit much later, with a stale timestamp, or have a wrong clock's.

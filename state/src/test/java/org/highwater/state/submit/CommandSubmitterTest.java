@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
@@ -49,6 +50,26 @@ class CommandSubmitterTest {
         .isEqualTo(NOW_MS);
   }
 
+  @Test
+  void commandsThatFollowARefusalDoNotWaitForTheLogAgainAndAreSentOnceItIsBack() throws Exception {
+    OneEntryLog log = new OneEntryLog();
+    log.inTouch = false;
+    var submitter =
+        new CommandSubmitter(log, () -> NOW_MS, () -> true, timer, new SimpleMeterRegistry());
+    Supplier<CompletableFuture<?>> cancel =
+        () -> submitter.request(Command.newBuilder().setCancel(1), Caller.newBuilder());
+
+    CompletableFuture<?> first = cancel.get();
+    CompletableFuture<Boolean> isNextRefusedAtOnce =
+        first.handle((_, _) -> cancel.get().isCompletedExceptionally());
+
+    assertThat(isNextRefusedAtOnce.get()).isTrue();
+    assertThat(first).isCompletedExceptionally();
+    assertThat(log.entry).isNotDone();
+    log.inTouch = true;
+    assertThat(cancel.get()).isCompleted();
+  }
+
   private long timestampOf(Command.Builder command, BooleanSupplier knowsTime) throws Exception {
     OneEntryLog log = new OneEntryLog();
     new CommandSubmitter(log, () -> NOW_MS, knowsTime, timer, new SimpleMeterRegistry())
@@ -59,6 +80,7 @@ class CommandSubmitterTest {
 
   private static final class OneEntryLog implements ReplicatedLog {
     final CompletableFuture<byte[]> entry = new CompletableFuture<>();
+    volatile boolean inTouch = true;
 
     @Override
     public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
@@ -78,7 +100,7 @@ class CommandSubmitterTest {
 
     @Override
     public boolean inTouch() {
-      return true;
+      return inTouch;
     }
 
     @Override

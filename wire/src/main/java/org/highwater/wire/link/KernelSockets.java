@@ -123,6 +123,19 @@ public final class KernelSockets {
   }
 
   /**
+   * Has a native socket use BBR, whatever the machine's default. Across 90 ms, CUBIC sends 2 MB a
+   * second if one packet in 10,000 is lost. Every user may choose BBR once its module is loaded,
+   * and Linux loads it for one that may administer the network.
+   */
+  public static void chooseBbr(Channel socket) {
+    try {
+      socket.config().setOption(CONGESTION, congestionControl("bbr"));
+    } catch (ChannelException notLoaded) {
+      // A coordinator that names a site has warned of that at its start.
+    }
+  }
+
+  /**
    * Has BBR start afresh on a native socket, with the window that it has. It then neither pauses to
    * measure the round trip in the next 10 s, nor paces by a rate that it took from a trickle. It
    * would send at three windows a round trip, which overflows short queues, so the rate is limited.

@@ -14,7 +14,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
@@ -24,6 +27,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -112,6 +117,31 @@ class KernelSocketsTest {
       }
     } finally {
       threads.shutdownGracefully();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aSocketChoosesBbrWhateverItHadAndOneThatCannotIsLeftUsable() throws Exception {
+    Path allowed = Path.of("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+    assumeTrue(Files.exists(allowed) && Files.readAllLines(allowed).getFirst().contains("bbr"));
+    RawUnixChannelOption algorithm = new RawUnixChannelOption("chosen algorithm", 6, 13, 16);
+    assumeTrue(Epoll.isAvailable());
+    Channel socket = new EpollSocketChannel();
+    Channel ofJdk = new NioSocketChannel();
+    try {
+      byte[] reno = Arrays.copyOf("reno".getBytes(US_ASCII), algorithm.length());
+      socket.config().setOption(algorithm, ByteBuffer.wrap(reno));
+
+      KernelSockets.chooseBbr(socket);
+      KernelSockets.chooseBbr(ofJdk);
+
+      assertThat(US_ASCII.decode(socket.config().getOption(algorithm)).toString().trim())
+          .isEqualTo("bbr");
+      assertThat(ofJdk.isOpen()).isTrue();
+    } finally {
+      socket.unsafe().closeForcibly();
+      ofJdk.unsafe().closeForcibly();
     }
   }
 

@@ -129,10 +129,59 @@ class LargeEpochsTest {
     assertThat(faultsOf(cluster, EPOCH + 1, cluster.enrolled())).isEmpty();
   }
 
+  /** Each merge takes about 6.5 s, and two coordinators die just after the next close. */
+  @Test
+  void anEpochWhoseMergeFailedIsAnsweredThoughEachLaterMergeLastsUntilTheNextClose() {
+    SimulatedCluster cluster = started(7);
+    cluster.coordinators.forEach(each -> each.taskMs = 1_600);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1) + 500);
+    cluster.network.crash(cluster.coordinatorHosts().get(2), false);
+    cluster.network.crash(cluster.coordinatorHosts().get(4), false);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 5));
+
+    assertThat(cluster.seen.queries.keySet())
+        .isNotEmpty()
+        .noneMatch(query -> cluster.seen.revisions(query, EPOCH).isEmpty());
+  }
+
+  /** A merge takes about 1.3 s, as in a storm. */
+  @Test
+  @ExpectedToFail(
+      value = "K-3030: a storm's merge that loses two participants near its end is begun anew",
+      withExceptions = AssertionError.class)
+  void twoCoordinatorsThatDieInAStormCostNeitherTheDeadlineNorASwitch() {
+    for (int atMs : new int[] {-50, 1_000, 1_800, 2_200}) {
+      SimulatedCluster cluster = started(7);
+      cluster.coordinators.forEach(each -> each.taskMs = 300);
+      DeviceSet healthy = holdUp(cluster, Straggler.SEALS_LATE, EPOCH);
+      cluster.timeline.runUntil(Epochs.closeMs(EPOCH) + atMs);
+      cluster.network.crash(cluster.coordinatorHosts().get(2), false);
+      cluster.network.crash(cluster.coordinatorHosts().get(4), false);
+      cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1));
+      assertThat(faultsOf(cluster, EPOCH, healthy)).isEmpty();
+    }
+  }
+
+  /** Each merge takes about 5 s for a minute. */
+  @Test
+  void answersAreOnTimeAndWholeFromTheFirstEpochAfterAShortageOfProcessors() {
+    SimulatedCluster cluster = started(7);
+    cluster.coordinators.forEach(each -> each.taskMs = 1_200);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH) + 1_500);
+    cluster.network.crash(cluster.coordinatorHosts().get(2), false);
+    cluster.network.crash(cluster.coordinatorHosts().get(4), false);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 12));
+    cluster.coordinators.forEach(each -> each.taskMs = 0);
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 15));
+
+    assertThat(faultsOf(cluster, EPOCH + 13, cluster.enrolled())).isEmpty();
+    assertThat(faultsOf(cluster, EPOCH + 14, cluster.enrolled())).isEmpty();
+  }
+
   /** One switch is always late, so that provisional merges and those that build on them race. */
   @Test
   void answersAreTrueAndFinalThroughFaults() {
-    assertThat(LongStream.rangeClosed(1, 16).boxed().parallel())
+    assertThat(LongStream.rangeClosed(1, 24).boxed().parallel())
         .flatMap(
             seed -> {
               SplittableRandom random = new SplittableRandom(seed);
