@@ -872,3 +872,6 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [S-4901](S-4901-a-slow-participant-holds-up-the-merge.md). A participant with slow workers cost a first answer most of its switches
 - [S-4902](S-4902-a-return-restarts-a-resend.md). A switch that moved back to its home sent a late epoch again from its start
 - [S-4903](S-4903-a-cut-off-leader-raises-its-term.md). A leader whose site was cut off handed the lead to its neighbour
+- [R-5301](R-5301-a-new-leader-gave-up-a-cut-off-switch.md). A follower that had missed the start of a switch's cut gave up its reports as the leader
+- [O-5501](O-5501-old-switches-never-moved-back.md). In a rolling upgrade, switches of 0.2.0 never returned to a restarted coordinator
+- [O-5503](O-5503-an-upgrade-lost-old-switches-backlogs.md). In a half-upgraded fleet, an outage lost the backlogs of the switches of 0.2.0

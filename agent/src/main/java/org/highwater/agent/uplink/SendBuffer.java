@@ -353,7 +353,8 @@ final class SendBuffer {
       boolean isFew =
           !held.sealed
               && (lacking.cardinality() == 1 || held.bytes <= Budgets.UNACKNOWLEDGED_BYTES);
-      boolean isFinished = held.sealed && needs.of(held.epoch) == Need.FINISHED;
+      Need need = needs.of(held.epoch);
+      boolean isFinished = held.sealed && (need == Need.FINISHED || need == Need.ANSWERED);
       if (!lacking.isEmpty()
           && !isFew
           && !isFinished

@@ -420,5 +420,8 @@ final class Sender {
     // If it ever counts a frame twice, that must not acknowledge each later one before its time.
     home.framesSent = Math.max(home.framesSent, downstream.getAcknowledged());
     buffer.hear(downstream);
+    if (downstream.getSendAgain()) {
+      restart(downstream);
+    }
   }
 }

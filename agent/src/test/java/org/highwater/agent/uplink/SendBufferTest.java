@@ -26,6 +26,7 @@ import org.highwater.wire.codec.EpochNeeds.Need;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
 import org.highwater.wire.message.SwitchStatus;
+import org.junit.jupiter.api.Test;
 
 /** Holds the buffer to a plain list of frames, through sending, overflow and changes of home. */
 class SendBufferTest {
@@ -47,6 +48,24 @@ class SendBufferTest {
       this.sequence = sequence;
       this.bytes = bytes;
     }
+  }
+
+  @Test
+  void aHomeOfTheFirstVersionFinishesEpochsAndIsReturnedToByItsMasks() {
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
+    for (long epoch = FIRST_EPOCH; epoch < FIRST_EPOCH + 2; epoch++) {
+      buffer.add(epoch, PAYLOADS[0], true);
+      requireNonNull(buffer.next(epoch, true)).sent.set(0);
+    }
+    Downstream.Builder told =
+        Downstream.newBuilder().setWindowStart(FIRST_EPOCH).setFinalized(0b01);
+    assertThat(buffer.isAllHeldBy(told.setAnswered(0b11).build())).isFalse();
+    assertThat(buffer.isAllHeldBy(told.setHeldWhole(0b10).build())).isTrue();
+
+    buffer.hear(told.build());
+
+    assertThat(buffer.bytesOf(FIRST_EPOCH)).isZero();
+    assertThat(buffer.bytesOf(FIRST_EPOCH + 1)).isPositive();
   }
 
   /** One history. */

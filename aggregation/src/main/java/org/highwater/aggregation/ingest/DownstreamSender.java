@@ -168,6 +168,12 @@ final class DownstreamSender {
           epoch -> heldSeals.has(session.device, incarnation, epoch),
           epoch -> addHeld(session, store.epochs().get(epoch), news),
           news);
+      if (session.earlierNeeds != null) {
+        session.earlierNeeds.addTo(news, Epochs.at(mesh.time().nowMs()));
+      }
+      if (news.getSendAgain()) {
+        addAllHeld(session, news);
+      }
     }
   }
 
@@ -216,10 +222,14 @@ final class DownstreamSender {
           .held(session.identity, status.getIncarnation(), Epochs.at(status.getUnixMs()))
           .forEach((epoch, sequences) -> addHeld(epoch, sequences, news));
     } else if (mesh.keepsSwitches() || isStoring(session)) {
-      news.clearHeld();
-      store.epochs().values().forEach(reports -> addHeld(session, reports, news));
+      addAllHeld(session, news);
     }
     send(session, news, now);
+  }
+
+  private void addAllHeld(SwitchSession session, Downstream.Builder news) {
+    news.clearHeld();
+    store.epochs().values().forEach(reports -> addHeld(session, reports, news));
   }
 
   private static void addHeld(

@@ -28,6 +28,7 @@ import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.publish.SlowSwitches;
 import org.highwater.aggregation.store.EpochReports;
+import org.highwater.aggregation.store.EpochReports.Outcome;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
@@ -644,7 +645,12 @@ public final class Ingest implements Connection.Listener {
     if (last != null && mustWait(last)) {
       heldSeals.add(last);
     } else if (unjudged.areJudged()) {
-      store.add(session.device, incarnation, session.identity.serial().longValue(), frame, true);
+      Outcome outcome =
+          store.add(
+              session.device, incarnation, session.identity.serial().longValue(), frame, true);
+      if (outcome == Outcome.NO_ROOM && session.earlierNeeds != null) {
+        session.earlierNeeds.onDropped(head.epoch());
+      }
     } else if (!unjudged.add(session.identity, incarnation, head, frame)) {
       // Acknowledgements count frames, so none may follow one that was not kept.
       count(Refusal.NO_ROOM);

@@ -19,6 +19,7 @@ import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /** One switch's connection to this coordinator. */
@@ -27,6 +28,9 @@ final class SwitchSession {
   final Connection connection;
   final Identity identity;
   final int device;
+
+  /** Null unless the switch speaks only the first wire version. */
+  final @Nullable EarlierNeeds earlierNeeds;
 
   /** Null until the switch has said who it is. */
   @Nullable SwitchStatus status;
@@ -124,6 +128,7 @@ final class SwitchSession {
     this.connection = connection;
     this.identity = identity;
     device = identity.switchId();
+    earlierNeeds = connection.wireVersion() == WireVersion.FIRST ? new EarlierNeeds() : null;
     heardMs = nowMs;
     dueMs = nowMs;
   }
@@ -179,7 +184,9 @@ final class SwitchSession {
   long firstUndelivered() {
     SwitchStatus last = requireNonNull(status);
     long timely = Epochs.at(last.getUnixMs() - Epochs.DEADLINE_MS);
-    return earlier(earlier(timely, last.getUnsealedEpoch()), last.getOldestUndeliveredEpoch());
+    long stated =
+        earlier(earlier(timely, last.getUnsealedEpoch()), last.getOldestUndeliveredEpoch());
+    return earlierNeeds == null ? stated : earlier(stated, earlierNeeds.oldestDropped());
   }
 
   /** The same for a report that no answer has. */

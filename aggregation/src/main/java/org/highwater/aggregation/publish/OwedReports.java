@@ -57,6 +57,12 @@ public final class OwedReports {
     /** Whether its switches had left before the first unfinished epoch. */
     boolean wasAbsent;
 
+    /**
+     * Whether all that it owed was unfinished when it was stated. This node may have missed a later
+     * statement, so it counts for every later epoch too once the log has finished those.
+     */
+    boolean wasInTime;
+
     /** Whether its home has spoken since. */
     boolean isSuperseded;
 
@@ -106,13 +112,14 @@ public final class OwedReports {
   }
 
   /** Takes a home's statement of all the switches that it hears. */
-  public void hear(String home, Debts statement) {
+  public void hear(String home, Debts statement, long firstUnfinished) {
     List<Debt> stated = new ArrayList<>();
     BitSet named = new BitSet();
     for (Debts.Group group : statement.getGroupsList()) {
       BitSet switches = SwitchSets.read(group.getSwitches());
       named.or(switches);
       stated.add(new Debt(home, switches, group.getFirstUndelivered(), group.getFirstUnanswered()));
+      stated.getLast().wasInTime = group.getFirstUndelivered() >= firstUnfinished;
       if (statement.getPullsBelow() > 0) {
         stated.getLast().pullsBelow = statement.getPullsBelow();
       }
@@ -178,7 +185,8 @@ public final class OwedReports {
 
   private long firstOwedBy(Predicate<Debt> counts, long firstUnfinished) {
     return debts.stream()
-        .filter(debt -> counts.test(debt) && debt.firstUndelivered >= firstUnfinished)
+        .filter(counts)
+        .filter(debt -> debt.wasInTime || debt.firstUndelivered >= firstUnfinished)
         .mapToLong(debt -> debt.isHeard() ? debt.firstUndelivered : debt.firstUnanswered)
         .map(epoch -> Math.max(epoch, firstUnfinished))
         .reduce(Long.MAX_VALUE, Math::min);

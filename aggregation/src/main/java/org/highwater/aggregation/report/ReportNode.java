@@ -541,7 +541,7 @@ public final class ReportNode {
   }
 
   private void hearDebts(String home, Debts debts) {
-    owed.hear(home, debts);
+    owed.hear(home, debts, watermark.windowStart());
     unfinished.noteArrival(debts.getOldestArrival());
   }
 

@@ -21,7 +21,7 @@ class OwedReportsTest {
 
   @Test
   void aSwitchThatIsHeardOwesOnlyWhatTheCoordinatorsLack() {
-    owed.hear("b", statement("1", 70, 60));
+    owed.hear("b", statement("1", 70, 60), UNFINISHED);
 
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(70);
     assertThat(owed.isComing(70, switches("1"))).isTrue();
@@ -30,7 +30,7 @@ class OwedReportsTest {
 
   @Test
   void aSilentSwitchOwesAllThatNoAnswerHadForTheLongestCut() {
-    owed.hear("b", statement("1", 70, 60));
+    owed.hear("b", statement("1", 70, 60), UNFINISHED);
 
     work(Epochs.LONGEST_CUT_MS);
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(60);
@@ -42,7 +42,7 @@ class OwedReportsTest {
 
   @Test
   void anOverdueSwitchKeepsItsEpochsOpenThoughTheyAreSettled() {
-    owed.hear("b", statement("1", 70, 60));
+    owed.hear("b", statement("1", 70, 60), UNFINISHED);
 
     work(Epochs.LONGEST_CLAIM_MS);
     assertThat(owed.firstUnfinished(UNFINISHED, 90)).isEqualTo(60);
@@ -60,10 +60,19 @@ class OwedReportsTest {
   }
 
   @Test
+  void aNodeThatMissedASwitchsLastStatementClaimsWhatTheLogHasNotFinished() {
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
+
+    work(50_000);
+
+    assertThat(owed.firstOwed(63)).isEqualTo(63);
+  }
+
+  @Test
   void aSecondCutHasItsWholeTimeAgain() {
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
     work(80_000);
-    owed.hear("b", statement("1", 61, 61));
+    owed.hear("b", statement("1", 61, 61), UNFINISHED);
 
     work(80_000);
 
@@ -72,7 +81,7 @@ class OwedReportsTest {
 
   @Test
   void aSwitchThatIsCutOffWithACoordinatorKeepsItsClaimThroughAFlicker() {
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
     work(2_000);
     outOfReach = List.of("b");
     work(200_000);
@@ -86,7 +95,7 @@ class OwedReportsTest {
 
   @Test
   void aSwitchThatDiedWellBeforeACoordinatorGetsNoMoreTime() {
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
     work(20_000);
     outOfReach = List.of("b");
 
@@ -99,7 +108,7 @@ class OwedReportsTest {
   void aSwitchThatDiesWellAfterACoordinatorGetsNoMoreTime() {
     outOfReach = List.of("c");
     work(20_000);
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
 
     work(Epochs.LONGEST_CUT_MS + 1_000);
 
@@ -108,25 +117,25 @@ class OwedReportsTest {
 
   @Test
   void aRestartedSwitchEndsItsClaimByItsOwnWordAtAnyHome() {
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
     work(5_000);
 
-    owed.hear("c", statement("1", 99, 99));
+    owed.hear("c", statement("1", 99, 99), UNFINISHED);
 
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(99);
   }
 
   @Test
   void oneCollectorsWordDoesNotEndTheClaimOfAnotherThatIsHeard() {
-    owed.hear("b", statement("1", 60, 60));
-    owed.hear("c", statement("1", 99, 99));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
+    owed.hear("c", statement("1", 99, 99), UNFINISHED);
 
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(60);
   }
 
   @Test
   void aRetiredSwitchOwesNothing() {
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
     enrolled = switches("0");
 
     work(1_000);
@@ -136,7 +145,7 @@ class OwedReportsTest {
 
   @Test
   void aSwitchThatIsBehindTheFinishedEpochsHoldsUpNoOther() {
-    owed.hear("b", statement("1", 40, 40));
+    owed.hear("b", statement("1", 40, 40), UNFINISHED);
 
     work(1_000);
 
@@ -150,7 +159,7 @@ class OwedReportsTest {
     work(60_000);
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(UNFINISHED);
 
-    owed.hear("b", statement("1", PRESENT, PRESENT));
+    owed.hear("b", statement("1", PRESENT, PRESENT), UNFINISHED);
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(PRESENT);
   }
 
@@ -165,7 +174,7 @@ class OwedReportsTest {
 
   @Test
   void aSwitchIsOutOfServiceAfterFortySecondsThoughItKeepsItsClaim() {
-    owed.hear("b", statement("1", 60, 60));
+    owed.hear("b", statement("1", 60, 60), UNFINISHED);
 
     work(39_600);
     assertThat(owed.inService()).isEqualTo(switches("0-1"));
@@ -178,7 +187,7 @@ class OwedReportsTest {
   private void work(int forMs) {
     for (int ms = 0; ms < forMs; ms += OwedReports.STATEMENT_MS) {
       owed.advance(OwedReports.STATEMENT_MS, outOfReach, enrolled);
-      owed.hear("a", statement("0", PRESENT, PRESENT));
+      owed.hear("a", statement("0", PRESENT, PRESENT), UNFINISHED);
     }
   }
 

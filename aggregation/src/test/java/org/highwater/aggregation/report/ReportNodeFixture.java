@@ -34,6 +34,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Real report nodes on one thread, with the honest and the hostile switch at the first. */
@@ -100,6 +101,7 @@ final class ReportNodeFixture implements AnswerLog {
     private final Listener listener;
     private Consumer<byte[]> otherEnd;
     boolean closed;
+    int speaks = WireVersion.newest();
 
     Link(Listener listener, Identity.Role role, String name, Consumer<byte[]> otherEnd) {
       this(listener, new Identity(role, name, BigInteger.ONE), otherEnd);
@@ -129,6 +131,11 @@ final class ReportNodeFixture implements AnswerLog {
       if (!closed) {
         otherEnd.accept(message);
       }
+    }
+
+    @Override
+    public int wireVersion() {
+      return speaks;
     }
 
     @Override

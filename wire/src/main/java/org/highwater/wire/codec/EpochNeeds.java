@@ -3,6 +3,7 @@ package org.highwater.wire.codec;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.DownstreamOrBuilder;
 
 /**
  * What a home needs of each of a switch's reports, from the first unfinished epoch on. It is the
@@ -11,6 +12,9 @@ import org.highwater.wire.message.Downstream;
  */
 public final class EpochNeeds {
   private static final int NEED_BITS = 3;
+
+  /** Of more epochs than bits, the masks describe so many of the oldest, and then the newest. */
+  private static final int OLDEST_BITS = 48;
 
   /** The ordinals are on the wire. */
   public enum Need {
@@ -72,7 +76,7 @@ public final class EpochNeeds {
   /** By the first epoch of each run. */
   private final NavigableMap<Long, Need> runs = new TreeMap<>();
 
-  public EpochNeeds(Downstream message) {
+  public EpochNeeds(DownstreamOrBuilder message) {
     long epoch = message.getWindowStart();
     runs.put(Long.MIN_VALUE, Need.FINISHED);
     for (long run : message.getNeedsList()) {
@@ -80,6 +84,27 @@ public final class EpochNeeds {
       epoch += run >>> NEED_BITS;
     }
     runs.put(epoch, Need.LATER);
+    if (message.getNeedsCount() == 0) {
+      readMasks(message);
+    }
+  }
+
+  /** A home of the first wire version says only what it does not need. */
+  private void readMasks(DownstreamOrBuilder message) {
+    long answered = message.getAnswered() & message.getHeldWhole();
+    for (long bits = message.getFinalized() | answered; bits != 0; bits &= bits - 1) {
+      int bit = Long.numberOfTrailingZeros(bits);
+      long epoch = epochOfBit(bit, message);
+      runs.put(epoch, (message.getFinalized() >>> bit & 1) != 0 ? Need.FINISHED : Need.ANSWERED);
+      runs.put(epoch + 1, Need.LATER);
+    }
+  }
+
+  /** The epoch that a bit of the first wire version's masks stands for. */
+  public static long epochOfBit(int bit, DownstreamOrBuilder message) {
+    return message.getWindowStart()
+        + bit
+        + (bit < OLDEST_BITS ? 0 : message.getUndescribedEpochs());
   }
 
   public Need of(long epoch) {
