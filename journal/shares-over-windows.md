@@ -1,6 +1,6 @@
 # Shares of samples over a window
 
-**Outcome.** On `sampled`, 309 of the mix's 420 sums are admitted together over 5 minutes, and 307 are `ok` once their windows are full. The other two break the fifth promise. Before, 115 were, each assessed alone.
+**Outcome.** On `sampled`, 309 of the mix's 420 sums are admitted together over 5 minutes, and 307 are `ok` once their windows are full. The other two break the fifth promise. Before, 115 were, each assessed alone. [A later change](bugs/K-3038-a-share-was-admitted-on-a-high-estimate.md) admits 280, and corrects the cause given below for those two.
 
 ## The problem
 

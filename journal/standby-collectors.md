@@ -54,7 +54,7 @@ The two collectors also shared one allowance of repeated plans, so the second co
 
 ## Limits
 
-- The first whole report counts even if it has lost more samples than the other, so a lossy standby can widen a bound.
+- A report that lost over 36 samples [gives way to the other](bugs/R-961-outdated-report-beats-the-standbys.md#a-report-that-lost-samples). Below that, the first whole one counts.
 - Admission prices the merge for one report of each router. The second is decoded and sketched too.
 - If neither collector is healthy at a close, an outdated report can still be merged before a better one comes.
 

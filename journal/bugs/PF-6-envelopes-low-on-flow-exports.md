@@ -47,3 +47,8 @@ so no envelope that follows the traffic can cover it. Holding every 201 back unt
 ## Cost
 
 In a storm, listeners are charged for it about 15 s sooner, and prompt switches beside them for about 10 s longer, so queries are refused for longer. A fleet without listeners is not affected.
+
+## Looked at again
+
+Nothing more was built. The last whole epoch before a request is exported up to 90 s later, so holding the 201 for it would make every submission on such a fleet outlast a client's patience, storm or not. A wider headroom for those fleets only moves the size of storm that is missed, and refuses more.
+On steady sampled traffic the envelopes do cover: all 2,798 did in [the random mixtures](S-3904-an-alarm-was-degraded-by-its-flood.md#test).

@@ -59,7 +59,7 @@ The limit of too few samples is now a passing test of two histories, `aShareOfTo
 
 A share of a small customer's samples is `degraded` in the same way if its traffic was never as high as admission estimated. Over 5 minutes that was four of the mix's 309, and is now two ([the measurements](../shares-over-windows.md#checked)).
 
-That is now [K-3038](K-3038-a-share-was-admitted-on-a-high-estimate.md), and fixed.
+The estimate is [now unbiased](K-3038-a-share-was-admitted-on-a-high-estimate.md). Those two turned out to be real falls, and one is still `degraded`.
 
 ## A fall that leaves enough samples
 

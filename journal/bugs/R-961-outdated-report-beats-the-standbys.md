@@ -1,6 +1,6 @@
 # R-961. A collector's outdated report is preferred to the other's good one
 
-**Partly fixed;** [the rest is open](../../README.md#known-issues). A router with two collectors could be `missing` from a query, or degrade it, although one collector was healthy throughout.
+A router with two collectors could be `missing` from a query, or degrade it, although one collector was healthy throughout.
 
 ## How it showed
 
@@ -25,3 +25,15 @@ The home keeps an outdated seal back while the other collector may deliver, and 
 ## Cost
 
 If the other collector fails too, an outdated report counts up to 5 s later, and so in a revision.
+
+## A report that lost samples
+
+A model that read the project's record found the other half still there: the first whole report counted, even if it had lost many samples and the other collector's had lost none.
+
+A seal that lost more than the 36 samples which admission always allows for is now second best too. It waits as a partial one does, only for a collector that keeps up, and is then kept while the view holds a whole report. If both wait, the one that lost fewer, to within a factor of two, goes at once.
+It does not wait as long as an outdated one, since a lossy report in the first answers is worth more than a sound one after them.
+
+`StandbyCollectorsTest.aReportThatLostSamplesGivesWayToOneThatDidNot` fails without this. `twoLossyCollectorsDoNotWaitForEachOther` and `aLossyCollectorDoesNotWaitForADeadOne` show that it costs no first answer its router. All are simulated, and no real collector was made to lose samples.
+
+Two lossy collectors wait for one heartbeat between their homes. If the sound collector dies at the very close, the lossy one's report can miss that epoch's first answers, which was only reasoned.
+If neither collector is healthy at a close, an outdated report can still be merged before a better one comes. No healthy report exists then, so that is the case of any switch that was cut off, PF-18.

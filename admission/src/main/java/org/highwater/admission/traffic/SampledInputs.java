@@ -55,8 +55,6 @@ public final class SampledInputs {
   /** Room is left for this many times the recent losses, and for two lost datagrams besides. */
   private static final double LOSS_HEADROOM = 1.5;
 
-  private static final int SPARE_SAMPLES = 36;
-
   /** A switch that should have shown so many matches shows none by chance once in 150 times. */
   private static final int MIN_EXPECTED_MATCHES = 5;
 
@@ -476,7 +474,9 @@ public final class SampledInputs {
             all.rate(),
             all.largestPacketBytes(),
             (long) (epochs * jumboBytes),
-            (long) (epochs * (double) all.lostPackets() + (double) SPARE_SAMPLES * all.rate()));
+            (long)
+                (epochs * (double) all.lostPackets()
+                    + (double) InputSampling.SPARE_SAMPLES * all.rate()));
     return new SampledVolume(
         query.measure().kind() == Measure.Kind.BYTES, epochs * masses[0], strata, inWindow);
   }

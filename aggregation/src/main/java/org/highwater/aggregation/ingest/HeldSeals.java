@@ -12,8 +12,8 @@ import org.highwater.wire.tls.Identity;
 
 /**
  * The last frames of reports that may count only if another process of their switch, which has gone
- * silent, turns out to be dead, and those of partial or outdated reports whose router's other
- * collector may do better. Each switch has at most a send buffer of them.
+ * silent, turns out to be dead, and those of partial, outdated or lossy reports whose router's
+ * other collector may do better. Each switch has at most a send buffer of them.
  */
 final class HeldSeals {
   /** What one costs beside its frame, and so the bound on their number. */

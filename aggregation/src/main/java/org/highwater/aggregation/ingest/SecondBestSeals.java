@@ -11,6 +11,7 @@ import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -21,15 +22,15 @@ import org.highwater.wire.message.KeptBackSeals;
 import org.highwater.wire.message.PeerHeartbeat;
 
 /**
- * Decides how long the seal of a partial or an outdated report is kept back, so that it has no
+ * Decides how long the seal of a partial, outdated or lossy report is kept back, so that it has no
  * effect if its router has a better one. A partial seal has the merge go on without the router, a
  * merge reads any whole report, and a published answer cannot be replaced. So the choice is made
  * before the seal is stored.
  *
- * <p>A seal waits while the router's other collector may deliver, and an outdated one then for as
- * long as the view holds a whole report. Homes tell each other what they keep back. If both seals
- * wait, the one by the newer plan goes at once, and a partial one names no plan.
- * journal/standby-collectors.md has the alternatives.
+ * <p>A seal waits while the router's other collector may deliver, and a whole one then for as long
+ * as the view holds a whole report. Homes tell each other what they keep back. If both seals wait,
+ * the one by the newer plan goes at once, or else the one that lost fewer samples. A partial one
+ * names no plan. journal/standby-collectors.md has the alternatives.
  */
 final class SecondBestSeals {
   /**
@@ -44,7 +45,16 @@ final class SecondBestSeals {
   private record Basis(
       long epoch, long planVersion, long baseVersion, long secretVersion, List<Long> lists) {}
 
-  private record Kind(long epoch, boolean isStandby, long planVersion) {}
+  private record Kind(long epoch, boolean isStandby, long planVersion, int lossBits) {
+    /** The plan of all seals that miss no change. */
+    static final long CURRENT = Long.MAX_VALUE;
+
+    boolean isNoBetterThan(Kind other) {
+      return planVersion == other.planVersion
+          ? lossBits >= other.lossBits
+          : planVersion < other.planVersion;
+    }
+  }
 
   /**
    * What a peer last said of the switches whose home it is. It is all that shows a collector in a
@@ -116,7 +126,14 @@ final class SecondBestSeals {
   }
 
   boolean isSecondBest(HeldSeals.Seal seal) {
-    return seal.trailer().isPartial() || isOutdated(seal);
+    return seal.trailer().isPartial() || isOutdated(seal) || lossBits(seal) > 0;
+  }
+
+  /** Losses that every query has room for are no reason to wait. */
+  private static int lossBits(HeldSeals.Seal seal) {
+    InputSampling sampling = seal.trailer().sampling();
+    long lost = sampling.isSampled() ? sampling.lostPackets() / sampling.rate() : 0;
+    return lost > InputSampling.SPARE_SAMPLES ? Long.SIZE - Long.numberOfLeadingZeros(lost) : 0;
   }
 
   private boolean isOutdated(HeldSeals.Seal seal) {
@@ -135,6 +152,10 @@ final class SecondBestSeals {
 
   /** All that it can cost is a place in the first answers. */
   boolean partialMustWait(HeldSeals.Seal seal) {
+    return awaitsPromptOther(seal);
+  }
+
+  private boolean awaitsPromptOther(HeldSeals.Seal seal) {
     if (mesh.time().nowMs() >= Epochs.closeMs(seal.epoch()) + Epochs.DEADLINE_MS
         || isOtherNoBetter(seal)) {
       return false;
@@ -146,13 +167,19 @@ final class SecondBestSeals {
         : other.keepsUp() && pairs.mayBeWhole(other, seal.epoch());
   }
 
+  /**
+   * A lossy report in the first answers is better than a sound one that comes too late for them.
+   */
   boolean wholeMustWait(HeldSeals.Seal seal) {
-    return isSpare(seal) || (isOutdated(seal) && awaitsOther(seal));
+    return isSpare(seal)
+        || (isOutdated(seal) ? awaitsOther(seal) : lossBits(seal) > 0 && awaitsPromptOther(seal));
   }
 
-  /** Whether it is outdated, and needed only if the whole report that the view has is lost. */
+  /**
+   * Whether it is outdated or lossy, and needed only if the whole report that the view has is lost.
+   */
   boolean isSpare(HeldSeals.Seal seal) {
-    if (!isOutdated(seal)) {
+    if (!isOutdated(seal) && lossBits(seal) == 0) {
       return false;
     }
     int device = seal.from().switchId();
@@ -182,7 +209,7 @@ final class SecondBestSeals {
             other ->
                 other.getKey().epoch == own.epoch
                     && other.getKey().isStandby != own.isStandby
-                    && other.getKey().planVersion <= own.planVersion
+                    && other.getKey().isNoBetterThan(own)
                     && other.getValue().get(seal.from().switchId()));
   }
 
@@ -190,8 +217,10 @@ final class SecondBestSeals {
     return view.stream().flatMap(name -> Stream.ofNullable(peers.get(name)));
   }
 
-  private static Kind kindOf(HeldSeals.Seal seal) {
-    return new Kind(seal.epoch(), seal.from().isStandbyCollector(), seal.trailer().planVersion());
+  private Kind kindOf(HeldSeals.Seal seal) {
+    EpochTrailer by = seal.trailer();
+    long version = by.isPartial() || isOutdated(seal) ? by.planVersion() : Kind.CURRENT;
+    return new Kind(seal.epoch(), seal.from().isStandbyCollector(), version, lossBits(seal));
   }
 
   void describe(PeerHeartbeat.Builder heartbeat) {
@@ -202,6 +231,7 @@ final class SecondBestSeals {
                     .setEpoch(kind.epoch)
                     .setStandby(kind.isStandby)
                     .setPlanVersion(kind.planVersion)
+                    .setLossBits(kind.lossBits)
                     .setSwitches(SwitchSets.write(switches))));
   }
 
@@ -218,7 +248,7 @@ final class SecondBestSeals {
     home.keptBack = new HashMap<>();
     for (KeptBackSeals each : heartbeat.getKeptBackList()) {
       home.keptBack.put(
-          new Kind(each.getEpoch(), each.getStandby(), each.getPlanVersion()),
+          new Kind(each.getEpoch(), each.getStandby(), each.getPlanVersion(), each.getLossBits()),
           SwitchSets.read(each.getSwitches()));
     }
   }

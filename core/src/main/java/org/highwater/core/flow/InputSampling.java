@@ -32,6 +32,9 @@ public record InputSampling(int rate, int largestPacketBytes, long jumboBytes, l
    */
   public static final int FEW_LOST_SAMPLES = 150;
 
+  /** Admission leaves room for so many more lost samples than lately: about two full datagrams. */
+  public static final int SPARE_SAMPLES = 36;
+
   /** The switch saw every packet. */
   public static final InputSampling NONE = new InputSampling(1, 0, 0, 0);
 

@@ -21,7 +21,7 @@ public final class Host implements Clock, Executor {
 
   public final Link inbound = new Link(outbound.bytesPerSecond());
 
-  private final Identity identity;
+  private Identity identity;
   private final Timeline timeline;
   private final SplittableRandom random;
   private final List<Runnable> heldTasks = new ArrayList<>();
@@ -44,6 +44,11 @@ public final class Host implements Clock, Executor {
     this.timeline = timeline;
     this.random = random;
     clockErrorMs = random.nextInt(-25, 26);
+  }
+
+  /** Gives a switch a certificate for samples of one packet in so many, before it connects. */
+  public void allowSampling(int rate) {
+    identity = new Identity(identity.role(), identity.name(), identity.serial(), rate);
   }
 
   public Identity identity() {

@@ -41,6 +41,9 @@ class StandbyCollectorsTest {
   /** The first so many have every epoch whole. */
   private int soundRouters;
 
+  /** Of the next collectors to start. Those that lose any samples have sampled input. */
+  private int lostSamples;
+
   private SplittableRandom random;
   private SimulatedCluster cluster;
 
@@ -208,6 +211,63 @@ class StandbyCollectorsTest {
         .allMatch(last -> last.contributors().equals(cluster.enrolled()));
   }
 
+  /** The standbys seal later, and lose nothing. So no answer may name a switch as sampled. */
+  @ParameterizedTest
+  @CsvSource({"STANDARD, 4", "SITES, 2", "MANY_SITES, 3"})
+  void aReportThatLostSamplesGivesWayToOneThatDidNot(Scenario scenario, long seed) {
+    runLosing(scenario, seed, 500, 0, 300);
+
+    assertThat(firstAnswers())
+        .allMatch(first -> first.contributors().equals(cluster.enrolled()))
+        .allMatch(first -> first.answer().sampled().isEmpty());
+    assertTrueAnswers(new Faults());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STANDARD, 4, 500", "SITES, 2, 50", "MANY_SITES, 3, 5000"})
+  void twoLossyCollectorsDoNotWaitForEachOther(Scenario scenario, long seed, int ofStandbys) {
+    runLosing(scenario, seed, 500, ofStandbys, 0);
+
+    assertThat(firstAnswersOfShares())
+        .allMatch(first -> first.contributors().equals(cluster.enrolled()))
+        .allMatch(first -> first.committedMs() < Epochs.closeMs(first.answer().epoch()) + 1_300);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STANDARD, 4", "SITES, 2", "MANY_SITES, 3"})
+  void aLossyCollectorDoesNotWaitForADeadOne(Scenario scenario, long seed) {
+    timeline.at(
+        Epochs.startMs(FIRST) + 1_000,
+        () -> standbys.forEach(standby -> cluster.network.crash(standby, true)));
+    runLosing(scenario, seed, 500, 0, 0);
+
+    assertThat(firstAnswersOfShares())
+        .allMatch(first -> first.contributors().equals(cluster.enrolled()));
+  }
+
+  /** Distinct counts leave sampled switches out. */
+  private List<Revision> firstAnswersOfShares() {
+    List<Revision> shares =
+        firstAnswers().stream().filter(first -> first.answer().total() != null).toList();
+    assertThat(shares).isNotEmpty();
+    return shares;
+  }
+
+  private void runLosing(Scenario scenario, long seed, int ofFirst, int ofStandbys, int pauseMs) {
+    lostSamples = ofFirst;
+    form(scenario, seed, _ -> false);
+    cluster.switches.forEach(host -> host.allowSampling(2));
+    timeline.runUntil(Timeline.START_MS + 1_600);
+    lostSamples = ofStandbys;
+    startStandbys(_ -> false);
+    standbys.forEach(host -> host.allowSampling(2));
+    for (long epoch = FIRST; pauseMs > 0 && epoch <= LAST; epoch++) {
+      timeline.at(Epochs.closeMs(epoch) - 50, () -> standbys.forEach(each -> each.pause(pauseMs)));
+    }
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(LAST) + Epochs.DEADLINE_MS);
+  }
+
   private void takeAway(Host collector, long fromMs, long untilMs) {
     if (random.nextInt(4) == 0) {
       timeline.at(fromMs, () -> cluster.network.crash(collector, random.nextBoolean()));
@@ -269,6 +329,8 @@ class StandbyCollectorsTest {
 
   private RecordSource sourceOf(int id, LongPredicate isIncomplete) {
     RecordSource traffic = cluster.traffic.sourceOf(id);
+    InputSampling sampling =
+        lostSamples == 0 ? InputSampling.NONE : new InputSampling(2, 1_500, 0, 2L * lostSamples);
     return new RecordSource() {
       @Override
       public void read(RecordBatch batch) {
@@ -282,7 +344,7 @@ class StandbyCollectorsTest {
 
       @Override
       public InputQuality quality(long epoch) {
-        return new InputQuality(id < soundRouters || !isIncomplete.test(epoch), InputSampling.NONE);
+        return new InputQuality(id < soundRouters || !isIncomplete.test(epoch), sampling);
       }
 
       @Override
