@@ -34,5 +34,5 @@ The room that a backup keeps for revocations holds about 3,000 now, where it hel
 
 ## What remains
 
-A machine that is replaced at a new address still has its old certificate revoked by the log, without a signature. `highwater status` asks for one, as it does after the upgrade.
+A machine that was replaced at a new address had its old certificate revoked without a signature, until [K-3023](bugs/K-3023-switches-trusted-a-replaced-machine.md).
 `members remove` and `--sign-listed` sign the numbers that a coordinator names, so a thief who answers the operator could have another signed.

@@ -4,6 +4,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 
 ## Access and certificates
 
+- [K-3023](K-3023-switches-trusted-a-replaced-machine.md). Switches went on trusting a replaced machine's certificate
+- [K-3025](K-3025-secrets-were-saved-as-given.md). Destinations' secrets were unencrypted on the coordinators' disks
 - [K-3005](K-3005-a-forced-start-revived-certificates.md). A forced start, or a restore through the API, revived revoked certificates
 - [U-3009](U-3009-rotation-left-the-stolen-key.md). `cert rotate` left the stolen key in the folder that gets deployed
 - [K-3024](K-3024-a-revoked-token-read-behind-a-cut.md). A revoked token read at a coordinator that was cut off
@@ -427,7 +429,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [C-101](C-101-edit-undoes-a-colleagues.md). The console's edit undid a colleague's
 - [C-102](C-102-follow-ups-cancelled-without-warning.md). Cancelling follow-ups removed their rules without a word
 - [C-103](C-103-renamed-follow-up-is-lost.md). A renamed follow-up stood on, and was shown as not running
-- [C-104](C-104-sign-out-is-for-one-address.md). Signing out holds for only one coordinator's address
+- [C-104](C-104-sign-out-is-for-one-address.md). Signing out held for only one coordinator's address
 - [C-105](C-105-search-misses-revocations.md). The search of Access missed revocations
 - [C-106](C-106-removed-rule-keeps-its-warning.md). A removed rule's warning stayed, with no way given to clear it
 - [C-107](C-107-small-faults-of-the-console.md). Small faults of the console

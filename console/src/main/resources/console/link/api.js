@@ -57,10 +57,10 @@ export async function ask(origin, path, { headers, ...options }) {
  * @param body sent as JSON, unless it is a file
  * @param rounds how often to go round the coordinators, which outlasts an election by default
  */
-export async function request(method, path, { body, headers, signal, rounds = ROUNDS } = {}) {
+export async function request(method, path, { body, headers, signal, keepalive, rounds = ROUNDS } = {}) {
   const ofChange = method !== 'GET' && { 'Idempotency-Key': newIdempotencyKey(), 'Highwater-Last-Change': 0 };
   const isFile = body instanceof Blob;
-  const options = { method, body: isFile ? body : JSON.stringify(body), headers: { ...ofChange, ...headers, ...(body && { 'Content-Type': isFile ? body.type : 'application/json' }) } };
+  const options = { method, keepalive, body: isFile ? body : JSON.stringify(body), headers: { ...ofChange, ...headers, ...(body && { 'Content-Type': isFile ? body.type : 'application/json' }) } };
   let failure = new Problem({ code: 'unavailable', detail: 'no coordinator can be reached' });
   for (let attempt = 1; ; attempt++) {
     const origin = current;
@@ -84,6 +84,9 @@ export async function request(method, path, { body, headers, signal, rounds = RO
 }
 
 export const get = (path, signal) => request('GET', path, { signal });
+
+/** It goes on if the tab is closed meanwhile. */
+export const tellOfSignOut = () => request('POST', '/v1/me/sign-out', { keepalive: true, signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
 
 /** crypto.randomUUID is missing on plain HTTP off a local address. */
 export const newIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');

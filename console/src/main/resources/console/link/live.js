@@ -3,6 +3,7 @@
 import { EPOCH_MS, closeOf, countIds, idsIn, spannedSeconds, switchNames } from '../format.js';
 import { observable } from '../view.js';
 import { get, learnMembers, pause, request } from './api.js';
+import { noteSignOuts } from './session.js';
 import { follow } from './stream.js';
 
 export const RECENT_EPOCHS = 24;
@@ -112,6 +113,7 @@ async function refreshStatus(signal) {
     if (state.status && !signal.aborted && !(error.status <= 500) && error.code !== 'overloaded') change({ status: unanswered(state.status) });
     throw error;
   });
+  noteSignOuts(status.sign_outs);
   clockOffsetMs = status.time_ms - Date.now();
   learnMembers(status.coordinators.map((member) => member.api));
   const named = status.answers?.trailing?.flatMap((answer) => answer.queries.map((id) => [id, answer]));

@@ -1,6 +1,7 @@
 // What surrounds every page.
 import { clock, whole } from '../format.js';
 import { isLost } from '../link/live.js';
+import { tellOfSignOut } from '../link/api.js';
 import { signOut } from '../link/session.js';
 import { theme, toggleTheme } from '../theme.js';
 import { html } from '../view.js';
@@ -38,7 +39,7 @@ export function Header({ me, status, lostAtMs, page, onHelp }) {
       <a class="button primary" href="#/new">New query</a>
       <button class="quiet" onClick=${toggleTheme}>${theme.use() === 'dark' ? 'Light' : 'Dark'}</button>
       <button class="quiet" onClick=${onHelp}>Shortcuts</button>
-      <button class="quiet" title=${me?.role} onClick=${() => signOut()}>Sign out ${me?.owner}</button>
+      <button class="quiet" title=${me?.role} onClick=${() => signOut(tellOfSignOut)}>Sign out ${me?.owner}</button>
     </header>
   `;
 }

@@ -32,6 +32,7 @@ import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
 import org.highwater.consensus.supervisor.RatisLog;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.AnswersFirst;
 import org.highwater.coordinator.api.ApiServer;
@@ -52,6 +53,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.identity.CoordinatorKeyFile;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.MemberCertificate;
@@ -191,6 +193,9 @@ public final class Coordinator implements AutoCloseable {
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
+    Supplier<CoordinatorKeyFile> keyFile =
+        config.tls().following(() -> CoordinatorKeyFile.read(config.tls().key()));
+    DestinationSecrets secrets = new DestinationSecrets(state, () -> keyFile.get().cipher());
     Backend backend =
         new Backend(
             config,
@@ -200,6 +205,7 @@ public final class Coordinator implements AutoCloseable {
             confirmer,
             fleet,
             reports.switchCertificates(),
+            secrets,
             admission,
             history,
             metrics);
@@ -209,7 +215,7 @@ public final class Coordinator implements AutoCloseable {
     Alerter alerter =
         owned(
             Alerter.start(
-                config.name(), state, log, this::clusterTimeMs, mayAlert, fleet, metrics));
+                config.name(), state, secrets, log, this::clusterTimeMs, mayAlert, fleet, metrics));
     fleet.onEarlyNotice(notice -> alert(notice, state, alerter));
     owned(IncidentRecorder.start(config.name(), state, log, fleet, admission, alerter));
 
@@ -249,7 +255,9 @@ public final class Coordinator implements AutoCloseable {
         PeriodicTask.start(
             timer,
             MAINTENANCE_MS,
-            () -> maintain(periodicCommands, certificate.get(), confirmer, state, log));
+            () ->
+                maintain(
+                    periodicCommands, certificate.get(), keyFile, secrets, confirmer, state, log));
     parts.push(() -> repeating.cancel(false));
     Supplier<Instant> ownExpiry =
         config.tls().following(() -> NodeCertificate.read(config.tls().certificate()).expires());
@@ -302,6 +310,8 @@ public final class Coordinator implements AutoCloseable {
   private void maintain(
       PeriodicCommands periodicCommands,
       MemberCertificate certificate,
+      Supplier<CoordinatorKeyFile> keyFile,
+      DestinationSecrets secrets,
       DeliveryConfirmer confirmer,
       ClusterState state,
       RatisLog log) {
@@ -314,9 +324,10 @@ public final class Coordinator implements AutoCloseable {
       }
       periodicCommands.run();
       confirmer.run();
-      periodicCommands.carry(log.revocations().all());
+      periodicCommands.carry(log.revocations().all(), keyFile.get().predecessors());
       periodicCommands.noteSite();
       periodicCommands.note(certificate);
+      periodicCommands.reseal(secrets);
       List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.
       if (log.recovered() && !members.isEmpty() && !members.equals(membersGivenToLog)) {
@@ -334,6 +345,7 @@ public final class Coordinator implements AutoCloseable {
         .setSerial(
             NodeCertificate.read(config.tls().certificate()).identity().serial().toString(16))
         .setLog(config.self().logAddress())
+        .setDecryptsSecrets(CoordinatorKeyFile.read(config.tls().key()).cipher().isPresent())
         .build();
   }
 

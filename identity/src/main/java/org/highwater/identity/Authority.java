@@ -12,6 +12,7 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
@@ -40,10 +41,12 @@ import org.bouncycastle.crypto.generators.ECKeyPairGenerator;
 import org.bouncycastle.crypto.params.AsymmetricKeyParameter;
 import org.bouncycastle.crypto.params.ECKeyGenerationParameters;
 import org.bouncycastle.crypto.params.ECNamedDomainParameters;
+import org.bouncycastle.crypto.params.ECPrivateKeyParameters;
 import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.bouncycastle.util.io.pem.PemObject;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.wire.config.PemFiles;
@@ -114,7 +117,7 @@ public final class Authority {
                 new BcX509ExtensionUtils().createSubjectKeyIdentifier(pair.getPublic()));
     X509CertificateHolder certificate = sign(draft, pair.getPrivate());
     Pem.writeCertificate(directory.resolve(CERTIFICATE_FILE), certificate);
-    Pem.writeKey(keyFile, pair.getPrivate());
+    Pem.writeKey(keyFile, pair.getPrivate(), List.of());
     return new Authority(directory, certificate, pair.getPrivate(), DEFAULT_VALIDITY);
   }
 
@@ -173,6 +176,7 @@ public final class Authority {
         Identity.switchName(id, isStandbyCollector),
         List.of(),
         into,
+        List.of(),
         KeyPurposeId.id_kp_clientAuth);
   }
 
@@ -185,13 +189,23 @@ public final class Authority {
       throw new IllegalArgumentException(
           "'" + name + "' cannot name a coordinator: use letters, digits, '.', '_' and '-'");
     }
-    return issue(
-        "coordinator",
-        name,
-        hosts,
-        into,
-        KeyPurposeId.id_kp_serverAuth,
-        KeyPurposeId.id_kp_clientAuth);
+    IssuedCoordinators issued = new IssuedCoordinators(directory);
+    List<Revocation> predecessors = new ArrayList<>();
+    for (BigInteger serial : issued.serialsOf(name, into)) {
+      predecessors.add(revoke(serial));
+    }
+    byte[] cipherKey = SecretsCipher.keyFrom(((ECPrivateKeyParameters) key).getD().toByteArray());
+    Credentials files =
+        issue(
+            "coordinator",
+            name,
+            hosts,
+            into,
+            CoordinatorKeyFile.blocks(cipherKey, predecessors),
+            KeyPurposeId.id_kp_serverAuth,
+            KeyPurposeId.id_kp_clientAuth);
+    issued.add(NodeCertificate.read(files.certificate()).identity());
+    return files;
   }
 
   /**
@@ -269,7 +283,12 @@ public final class Authority {
   }
 
   private Credentials issue(
-      String role, String name, Collection<String> hosts, Path into, KeyPurposeId... purposes)
+      String role,
+      String name,
+      Collection<String> hosts,
+      Path into,
+      List<PemObject> afterKey,
+      KeyPurposeId... purposes)
       throws IOException {
     AsymmetricCipherKeyPair pair = newKeyPair();
     X500Name subject =
@@ -293,7 +312,7 @@ public final class Authority {
             directory.resolve(CERTIFICATE_FILE),
             into.resolve(name + ".pem"),
             into.resolve(name + ".key"));
-    Pem.writeKey(files.key(), pair.getPrivate());
+    Pem.writeKey(files.key(), pair.getPrivate(), afterKey);
     Pem.writeCertificate(files.certificate(), sign(draft, key));
     return files;
   }

@@ -7,6 +7,11 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.crypto.params.AsymmetricKeyParameter;
 import org.bouncycastle.crypto.util.PrivateKeyFactory;
@@ -34,13 +39,28 @@ final class Pem {
 
   static void writeCertificate(Path file, X509CertificateHolder certificate) throws IOException {
     createParent(file);
-    DurableFiles.write(file, encode(CERTIFICATE, certificate.getEncoded()));
+    DurableFiles.write(file, encode(List.of(new PemObject(CERTIFICATE, certificate.getEncoded()))));
   }
 
-  static void writeKey(Path file, AsymmetricKeyParameter key) throws IOException {
+  static void writeKey(Path file, AsymmetricKeyParameter key, List<PemObject> after)
+      throws IOException {
     createParent(file);
-    DurableFiles.writePrivate(
-        file, encode(KEY, PrivateKeyInfoFactory.createPrivateKeyInfo(key).getEncoded()));
+    List<PemObject> blocks = new ArrayList<>(after);
+    blocks.addFirst(
+        new PemObject(KEY, PrivateKeyInfoFactory.createPrivateKeyInfo(key).getEncoded()));
+    DurableFiles.writePrivate(file, encode(blocks));
+  }
+
+  /** The contents of the file's blocks of this type. */
+  static List<byte[]> readAll(Path file, String type) throws IOException {
+    Matcher block =
+        Pattern.compile("-----BEGIN " + type + "-----([^-]*)-----END")
+            .matcher(Files.readString(file, ISO_8859_1));
+    try {
+      return block.results().map(one -> Base64.getMimeDecoder().decode(one.group(1))).toList();
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": damaged PEM", e);
+    }
   }
 
   private static byte[] read(Path file, String type) throws IOException {
@@ -59,10 +79,12 @@ final class Pem {
     DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
   }
 
-  private static byte[] encode(String type, byte[] der) throws IOException {
+  private static byte[] encode(List<PemObject> blocks) throws IOException {
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
-      writer.writeObject(new PemObject(type, der));
+      for (PemObject block : blocks) {
+        writer.writeObject(block);
+      }
     }
     return text.toString().getBytes(ISO_8859_1);
   }

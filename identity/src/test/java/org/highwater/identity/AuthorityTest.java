@@ -3,6 +3,7 @@ package org.highwater.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,8 +11,10 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.RevocationSignatures;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,5 +84,27 @@ class AuthorityTest {
     authority.rotate(file);
     assertThat(NodeCertificate.read(file).identity().maxSamplingRate()).isEqualTo(1_024);
     assertThat(NodeCertificate.read(file).identity().switchId()).isEqualTo(7);
+  }
+
+  @Test
+  void aCoordinatorsKeyComesWithTheRevocationsOfItsOwnPredecessorsAlone(@TempDir Path root)
+      throws IOException {
+    Path pki = root.resolve("pki");
+    Authority signer = Authority.create(pki);
+    List<String> hosts = List.of("h");
+    Identity unlisted =
+        NodeCertificate.read(signer.issueCoordinator("hw1", hosts, pki).certificate()).identity();
+    Files.delete(pki.resolve("ca.issued"));
+    Identity elsewhere =
+        NodeCertificate.read(signer.issueCoordinator("hw1", hosts, root.resolve("b")).certificate())
+            .identity();
+    signer.rotate(signer.issueCoordinator("hw1-a", hosts, pki).certificate());
+
+    Path key = signer.issueCoordinator("hw1", hosts, root.resolve("c")).key();
+
+    assertThat(CoordinatorKeyFile.read(key).predecessors())
+        .allMatch(RevocationSignatures.verifier(pki.resolve("ca.pem")))
+        .extracting(Revocation::serial)
+        .containsExactlyInAnyOrder(unlisted.serial(), elsewhere.serial());
   }
 }

@@ -1,2 +1,2 @@
-/** Tokens' secrets, and how often each may call. */
+/** Tokens' and destinations' secrets, and how often each token may call. */
 package org.highwater.coordinator.access;

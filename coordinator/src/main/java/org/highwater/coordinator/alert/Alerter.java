@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Epochs;
@@ -83,6 +84,7 @@ public final class Alerter implements AutoCloseable {
   private Alerter(
       String name,
       ClusterState state,
+      DestinationSecrets secrets,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       BooleanSupplier knowsTime,
@@ -98,7 +100,8 @@ public final class Alerter implements AutoCloseable {
         new WebhookClient(
             () -> Math.max(0, fleet.clockDisagreementMs()),
             () -> log.cluster().orElse(""),
-            this::hazardsOf);
+            this::hazardsOf,
+            secrets::opened);
     this.routes = new RouteWatch(webhooks::standingRoutes);
     this.meters = new DeliveryQueue.Meters(metrics);
   }
@@ -109,12 +112,14 @@ public final class Alerter implements AutoCloseable {
   public static Alerter start(
       String name,
       ClusterState state,
+      DestinationSecrets secrets,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       BooleanSupplier knowsTime,
       Fleet fleet,
       MeterRegistry metrics) {
-    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, fleet, metrics);
+    Alerter alerter =
+        new Alerter(name, state, secrets, log, clusterTimeMs, knowsTime, fleet, metrics);
     PeriodicTask.start(alerter.thread, POLL_MS, alerter::poll);
     return alerter;
   }

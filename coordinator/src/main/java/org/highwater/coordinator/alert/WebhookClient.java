@@ -21,6 +21,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.json.QueryJson;
 import org.highwater.state.alert.Destination;
@@ -102,14 +104,20 @@ public final class WebhookClient {
   private final LongSupplier votersAheadMs;
   private final Supplier<String> cluster;
   private final Function<Alert, List<String>> hazards;
+  private final Function<AlertDestination, Optional<AlertDestination>> opener;
 
   /**
    * @param votersAheadMs is added to each lease, which by the switches' clocks could arrive expired
    * @param cluster gives the cluster's id
    * @param hazards says why routes for an alert could drop the wrong traffic
+   * @param opener decrypts a saved destination's secrets, if it can
    */
   WebhookClient(
-      LongSupplier votersAheadMs, Supplier<String> cluster, Function<Alert, List<String>> hazards) {
+      LongSupplier votersAheadMs,
+      Supplier<String> cluster,
+      Function<Alert, List<String>> hazards,
+      Function<AlertDestination, Optional<AlertDestination>> opener) {
+    this.opener = opener;
     this.cluster = cluster;
     this.hazards = hazards;
     this.votersAheadMs = votersAheadMs;
@@ -144,6 +152,18 @@ public final class WebhookClient {
   }
 
   CompletableFuture<Result> send(
+      AlertDestination saved, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
+    return opener
+        .apply(saved)
+        .map(to -> sendOpened(to, alerts, deviceNames, nowMs))
+        .orElseGet(WebhookClient::locked);
+  }
+
+  private static CompletableFuture<Result> locked() {
+    return CompletableFuture.completedFuture(Result.failed(DestinationSecrets.LOCKED));
+  }
+
+  private CompletableFuture<Result> sendOpened(
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
     String leasesUrl = urlOf(to, "/api/v2/alerts");
     long leasedAtMs = nowMs + votersAheadMs.getAsLong();
@@ -169,8 +189,11 @@ public final class WebhookClient {
   }
 
   /** Tells a webhook that the alerts of every former cluster are over. */
-  CompletableFuture<Result> sendRestart(AlertDestination to, long nowMs) {
-    return post(to, to.getUrl(), Payloads.restart(cluster.get(), nowMs));
+  CompletableFuture<Result> sendRestart(AlertDestination saved, long nowMs) {
+    return opener
+        .apply(saved)
+        .map(to -> post(to, to.getUrl(), Payloads.restart(cluster.get(), nowMs)))
+        .orElseGet(WebhookClient::locked);
   }
 
   /**
@@ -188,7 +211,14 @@ public final class WebhookClient {
   }
 
   /** Asks {@code mitigate} which of its routes stand. A failure gives none. */
-  CompletableFuture<Set<String>> standingRoutes(AlertDestination to) {
+  CompletableFuture<Set<String>> standingRoutes(AlertDestination saved) {
+    return opener
+        .apply(saved)
+        .map(this::askForRoutes)
+        .orElseGet(() -> CompletableFuture.completedFuture(Set.of()));
+  }
+
+  private CompletableFuture<Set<String>> askForRoutes(AlertDestination to) {
     return exchange(to, HttpRequest.newBuilder(URI.create(urlOf(to, ROUTES_PATH))))
         .thenApply(
             reply ->

@@ -11,10 +11,13 @@ import org.highwater.aggregation.report.ReportPath;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.supervisor.Founding;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.time.Clock;
 import org.highwater.identity.Authority;
+import org.highwater.identity.CoordinatorKeyFile;
 import org.highwater.identity.RevocationList;
+import org.highwater.identity.SecretsCipher;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.message.Backup;
@@ -64,7 +67,11 @@ public final class StoppedCoordinator implements AutoCloseable {
       throws IOException {
     Form form = form(adminTokenSha256, authority);
     if (!Files.isDirectory(source)) {
-      Backup backup = BackupFile.open(source, authorityDirectory(authority));
+      Backup open = BackupFile.open(source, authorityDirectory(authority));
+      Optional<SecretsCipher> cipher = CoordinatorKeyFile.read(config.tls().key()).cipher();
+      Backup backup =
+          new DestinationSecrets(state, () -> cipher)
+              .toSave(open, open.getCluster().getWireVersion());
       return founding()
           .fromNothing(
               id -> {

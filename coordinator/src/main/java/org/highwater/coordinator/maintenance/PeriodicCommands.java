@@ -7,11 +7,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.revocation.Revocation;
@@ -26,6 +28,7 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.MemberSite;
+import org.highwater.state.message.Reseal;
 import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedCluster;
@@ -126,8 +129,11 @@ public final class PeriodicCommands implements Runnable {
    * Saves the revocations and signatures that the state lacks: those that this node knows from an
    * earlier cluster or from a switch, and those in its configuration. A new revocation changes the
    * hash secret.
+   *
+   * @param predecessors each counts only if the state has revoked that certificate, as it does when
+   *     a machine is replaced
    */
-  public void carry(Collection<Revocation> known) {
+  public void carry(Collection<Revocation> known, List<Revocation> predecessors) {
     Set<BigInteger> saved = state.revoked();
     Set<BigInteger> signed =
         state.signedRevocations().stream().map(Revocation::serial).collect(Collectors.toSet());
@@ -136,7 +142,8 @@ public final class PeriodicCommands implements Runnable {
         .filter(one -> !saved.contains(one))
         .forEach(one -> lost.addSerials(one.toString(16)));
     List<String> signatures =
-        known.stream()
+        Stream.concat(
+                known.stream(), predecessors.stream().filter(one -> saved.contains(one.serial())))
             .filter(one -> one.isSigned() && !signed.contains(one.serial()))
             .map(Revocation::line)
             .toList();
@@ -171,6 +178,16 @@ public final class PeriodicCommands implements Runnable {
   public void note(MemberCertificate own) {
     if (state.lacks(own)) {
       sendWithoutTime(Command.newBuilder().setNoteCertificate(own));
+    }
+  }
+
+  /**
+   * Encrypts the saved secrets once all members can decrypt them, and decrypts them if one cannot.
+   */
+  public void reseal(DestinationSecrets secrets) {
+    Map<String, String> due = secrets.dueChanges();
+    if (!due.isEmpty()) {
+      sendWithoutTime(Command.newBuilder().setReseal(Reseal.newBuilder().putAllTexts(due)));
     }
   }
 

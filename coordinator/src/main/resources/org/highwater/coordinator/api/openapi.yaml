@@ -969,6 +969,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/me/sign-out:
+    post:
+      operationId: signOut
+      summary: End every console's sign-in with the caller's token, or as its person. The token stays valid
+      x-role: viewer
+      responses:
+        "200":
+          description: "`sign_outs` in the status has risen."
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
       operationId: listTokens
@@ -1929,6 +1939,7 @@ components:
         leader: {type: [string, "null"]}
         time_ms: {type: integer, description: What the voters' and the switches' clocks have both passed.}
         clock_disagreement_ms: {type: integer, description: How far most voters' clocks are ahead of most switches'. It is 0 while they agree.}
+        sign_outs: {type: integer, description: "How often the caller has signed out of the console."}
         unsigned_revocations: {type: integer, description: "How many revocations lack the authority's signature, and so reach no switch."}
         awaits_switch_clocks: {type: boolean, description: Whether answers wait for most switches to confirm the time.}
         epoch: {type: integer}

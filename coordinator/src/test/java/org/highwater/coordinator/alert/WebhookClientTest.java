@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.core.json.QueryJson;
 import org.highwater.language.QueryText;
@@ -63,7 +64,7 @@ class WebhookClientTest {
             true,
             0);
     try {
-      new WebhookClient(() -> 0, () -> "00000000000000aa", any -> List.of())
+      new WebhookClient(() -> 0, () -> "00000000000000aa", any -> List.of(), Optional::of)
           .send(
               AlertDestination.newBuilder().setKind(kind).setUrl(url).build(),
               List.of(alert),

@@ -121,6 +121,18 @@ class AccessTest extends TwoNodes {
   }
 
   @Test
+  void aSignOutIsCountedForItsTokenAloneWhichStaysValid() {
+    String viewer = a.issue("\"owner\": \"v\", \"role\": \"viewer\"").text("token");
+    JsonNode audit = a.get("/v1/audit").json();
+
+    assertThat(b.send(viewer, "POST", "/v1/me/sign-out", null).status()).isEqualTo(200);
+
+    assertThat(a.get("/v1/audit").json()).isEqualTo(audit);
+    assertThat(a.send(viewer, "GET", "/v1/status", null).number("sign_outs")).isOne();
+    assertThat(a.get("/v1/status").number("sign_outs")).isZero();
+  }
+
+  @Test
   void aTokenExpiresAndTheLastAdministratorCannotBeRevoked() {
     String brief =
         a.issue("\"owner\": \"x\", \"role\": \"administrator\", \"expires_in_seconds\": 9")

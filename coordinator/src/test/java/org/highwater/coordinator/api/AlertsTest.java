@@ -98,6 +98,7 @@ class AlertsTest extends TwoNodes {
     return Alerter.start(
         "a",
         node.backend.state(),
+        node.backend.secrets(),
         node.backend.log(),
         () -> clock.addAndGet(Epochs.LENGTH_MS),
         () -> true,
@@ -110,6 +111,7 @@ class AlertsTest extends TwoNodes {
     return Alerter.start(
         "a",
         a.backend.state(),
+        a.backend.secrets(),
         a.backend.log(),
         () -> Epochs.closeMs(firstEpoch),
         () -> true,

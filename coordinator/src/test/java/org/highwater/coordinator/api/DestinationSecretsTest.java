@@ -1,22 +1,28 @@
 package org.highwater.coordinator.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.identity.Authority;
+import org.highwater.identity.CoordinatorKeyFile;
+import org.highwater.identity.SecretsCipher;
+import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.MemberCertificate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rule names these destinations, so nothing is sent to them. */
 class DestinationSecretsTest extends TwoNodes {
+  private static final String SECRET_URL = "https://noc.invalid/hook?key=swordfish";
   private static final String BASIC =
       ", \"basic_user\": \"Aladdin\", \"basic_password\": \"open sesame\"";
 
@@ -90,28 +96,112 @@ class DestinationSecretsTest extends TwoNodes {
         .contains(shown, "Aladdin")
         .doesNotContain("sesame");
     assertThat(Base64.getDecoder().decode(a.get("/v1/backup").text("data")))
-        .asString(StandardCharsets.ISO_8859_1)
+        .asString(ISO_8859_1)
         .contains("noc.invalid")
         .doesNotContain("swordfish", "sesame");
     assertThat(a.backend.state().alerts().destinations().getFirst().getUrl()).endsWith("swordfish");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-3025: secrets are saved as they were given",
-      withExceptions = AssertionError.class)
-  void noFileOfASnapshotShowsASecret() throws IOException {
-    put("https://noc.invalid", BASIC);
+  void neitherTheLogNorASnapshotShowsASecretAndEveryCoordinatorCanUseIt() throws IOException {
+    issueKeys();
+    put(SECRET_URL, BASIC);
+    put("https://noc.invalid/REDACTED", ", \"keep_bearer_token\": true");
+
+    assertThat(snapshot()).contains("noc.invalid").doesNotContain("swordfish", "sesame");
+    assertThat(committed)
+        .noneMatch(entry -> new String(entry, ISO_8859_1).matches("(?s).*(swordfish|sesame).*"));
+    b.backend.catchUp();
+    assertIsAsGiven(b.backend.secrets().opened(saved(b)).orElseThrow());
+    String same = "{\"kind\": \"webhook\", \"url\": \"" + SECRET_URL + "\"" + BASIC + "}";
+    assertThat(
+            b.send(Node.ADMIN, "POST", "/v1/alerts/destinations/noc/explain", same).text("action"))
+        .isEqualTo("keep");
+    Path backup = Files.writeString(directory.resolve("backup"), b.get("/v1/backup").raw().body());
+    assertIsAsGiven(BackupFile.open(backup, directory).getAlerts().getDestinations(0));
+  }
+
+  @Test
+  void secretsAreEncryptedExactlyWhileEveryMemberCanDecryptThem() throws IOException {
+    put(SECRET_URL, BASIC);
+    note("a1", false);
+    issueKeys();
+    note("a2", true);
+    reseal();
+    assertIsAsGiven(saved(a));
+
+    a.revoke("a1");
+    put(SECRET_URL, BASIC);
+    assertThat(saved(a).getUrl())
+        .as("or the webhook would count as replaced")
+        .isEqualTo(SECRET_URL);
+    reseal();
+    assertThat(snapshot()).doesNotContain("swordfish", "sesame");
+    assertThat(a.backend.secrets().dueChanges()).isEmpty();
+
+    note("a3", false);
+    reseal();
+    assertIsAsGiven(saved(a));
+  }
+
+  @Test
+  void underAnotherAuthorityADestinationSaysWhyAndCanBeSetAgain() throws IOException {
+    issueKeys();
+    put(SECRET_URL, BASIC);
+    a.cipher = cipherFrom(Authority.create(directory.resolve("other")), "a");
+
+    assertThat(a.backend.secrets().opened(saved(a))).isEmpty();
+    assertThat(a.get("/v1/backup").text("detail")).contains("noc", "cannot decrypt");
+
+    assertThat(put(SECRET_URL, BASIC).status()).isEqualTo(200);
+    assertIsAsGiven(a.backend.secrets().opened(saved(a)).orElseThrow());
+  }
+
+  private void issueKeys() throws IOException {
+    Authority.create(directory);
+    a.cipher = cipherFrom(Authority.load(directory), "a");
+    b.cipher = cipherFrom(Authority.load(directory), "b");
+  }
+
+  private Optional<SecretsCipher> cipherFrom(Authority authority, String name) throws IOException {
+    return CoordinatorKeyFile.read(authority.issueCoordinator(name, List.of("h"), directory).key())
+        .cipher();
+  }
+
+  private void note(String serial, boolean decrypts) {
+    a.periodicCommands.note(
+        MemberCertificate.newBuilder()
+            .setName("a")
+            .setLog("h:1")
+            .setSerial(serial)
+            .setDecryptsSecrets(decrypts)
+            .build());
+  }
+
+  private void reseal() {
+    a.periodicCommands.reseal(a.backend.secrets());
+  }
+
+  private static AlertDestination saved(Node node) {
+    return node.backend.state().alerts().destinations().getFirst();
+  }
+
+  private static void assertIsAsGiven(AlertDestination destination) {
+    assertThat(destination.getUrl()).isEqualTo(SECRET_URL);
+    assertThat(destination.getCredential()).isEqualTo("open sesame");
+  }
+
+  /** All its files, as one text. */
+  private String snapshot() throws IOException {
     Path snapshot = directory.resolve("snapshot");
     a.backend.state().saveTo(snapshot);
-
+    StringBuilder text = new StringBuilder();
     try (Stream<Path> files = Files.walk(snapshot)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
-        assertThat(Files.readString(file, StandardCharsets.ISO_8859_1).contains("open sesame"))
-            .as("whether %s has the password", file.getFileName())
-            .isFalse();
+        text.append(Files.readString(file, ISO_8859_1));
       }
     }
+    return text.toString();
   }
 
   @Test

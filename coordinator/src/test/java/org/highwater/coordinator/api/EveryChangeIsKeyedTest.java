@@ -93,6 +93,7 @@ class EveryChangeIsKeyedTest extends TwoNodes {
       change("POST /v1/tokens/{id}/enable", token, null);
       change("DELETE /v1/tokens/{id}", token, null);
       change("POST /v1/upgrade/finalize", "", "{}");
+      change("POST /v1/me/sign-out", "", null);
       Revocation signed = authority.revoke(BigInteger.valueOf(0xa0 + round));
       change(
           "PUT /v1/revocations/{serial}",

@@ -20,12 +20,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.ApiConfig;
@@ -36,6 +38,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.identity.Authority;
+import org.highwater.identity.SecretsCipher;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.machine.TokenState;
@@ -99,6 +102,9 @@ final class Node implements AutoCloseable {
   final PeriodicCommands periodicCommands;
   final Backend backend;
 
+  /** A key from an earlier release has none. */
+  volatile Optional<SecretsCipher> cipher = Optional.empty();
+
   Node(Path directory, String name, List<byte[]> committed, StillFleet fleet, ApiConfig api)
       throws IOException {
     this(
@@ -155,6 +161,7 @@ final class Node implements AutoCloseable {
             new DeliveryConfirmer(state, log, fleet),
             fleet,
             new PeerCertificates(),
+            new DestinationSecrets(state, () -> cipher),
             admission,
             HistoryKeeper.start(
                 name,

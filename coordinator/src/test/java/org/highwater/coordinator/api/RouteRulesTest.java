@@ -83,6 +83,7 @@ class RouteRulesTest extends TwoNodes {
         Alerter.start(
             "a",
             a.backend.state(),
+            a.backend.secrets(),
             a.backend.log(),
             () -> Epochs.closeMs(first),
             () -> true,

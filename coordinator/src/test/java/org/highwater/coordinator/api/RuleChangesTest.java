@@ -336,6 +336,7 @@ class RuleChangesTest extends TwoNodes {
     return Alerter.start(
         "a",
         a.backend.state(),
+        a.backend.secrets(),
         a.backend.log(),
         clock::get,
         () -> true,

@@ -30,12 +30,13 @@ abstract class TwoNodes {
 
   @TempDir Path directory;
   final StillFleet fleet = new StillFleet();
+  final List<byte[]> committed = new ArrayList<>();
   Node a;
   Node b;
 
   @BeforeEach
   void start() throws IOException {
-    List<byte[]> committed = new ArrayList<>();
+
     a = new Node(directory, "a", committed, fleet, PLAIN);
     b = new Node(directory, "b", committed, fleet, PLAIN);
   }

@@ -24,7 +24,7 @@ public final class DestinationUrls {
   }
 
   /** The part before the path; all of a text that is no URL. */
-  private static String serverOf(String url) {
+  public static String serverOf(String url) {
     Matcher server = SERVER.matcher(url);
     return server.lookingAt() ? server.group() : url;
   }

@@ -3,6 +3,8 @@ package org.highwater.state.alert;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.message.SentAlert;
 
@@ -49,6 +51,13 @@ public final class FormerWebhooks {
         .clearFiring()
         .addAllFiring(former.getFiringList().stream().filter(one -> !ended.contains(one)).toList())
         .build();
+  }
+
+  public void changeDestinations(UnaryOperator<AlertDestination> change) {
+    all =
+        all().stream()
+            .map(one -> one.toBuilder().setDestination(change.apply(one.getDestination())).build())
+            .toList();
   }
 
   public void removeAllOf(String destination) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
@@ -374,6 +375,18 @@ public final class AlertState {
       }
     }
     formerWebhooks.add(former.build());
+  }
+
+  /** Puts secrets in another form, of which no receiver learns. */
+  void reseal(Map<String, String> texts) {
+    UnaryOperator<AlertDestination> change =
+        one ->
+            one.toBuilder()
+                .setUrl(texts.getOrDefault(one.getUrl(), one.getUrl()))
+                .setCredential(texts.getOrDefault(one.getCredential(), one.getCredential()))
+                .build();
+    destinations.replaceAll((_, one) -> change.apply(one));
+    formerWebhooks.changeDestinations(change);
   }
 
   public List<FormerWebhook> formerWebhooks() {

@@ -203,6 +203,19 @@ public final class ClusterState implements ReplicatedState {
         && !parts.cluster.certificates().contains(certificate);
   }
 
+  /** Whether no member has run with a key that is still valid and cannot decrypt secrets. */
+  public boolean allMembersDecryptSecrets() {
+    Set<BigInteger> revoked = catalog.revokedSerials();
+    return parts.cluster.certificates().stream()
+        .filter(one -> !one.getLog().isEmpty())
+        .filter(
+            one ->
+                catalog.members().stream().anyMatch(member -> member.name().equals(one.getName())))
+        .allMatch(
+            one ->
+                one.getDecryptsSecrets() || revoked.contains(new BigInteger(one.getSerial(), 16)));
+  }
+
   /** The serial numbers, in hex, of the certificates with which that member has run. */
   public List<String> certificatesOf(String member) {
     return parts.cluster.certificatesOf(member).stream()
@@ -453,6 +466,7 @@ public final class ClusterState implements ReplicatedState {
           refreshCatalog();
         }
       }
+      case RESEAL -> parts.alerts.reseal(command.getReseal().getTextsMap());
       case NOTE_SITE -> {
         parts.cluster.note(command.getNoteSite());
         refreshCatalog();

@@ -214,7 +214,8 @@ final class RequestApplier {
       parts.outcomes.remember(outcome);
     }
     boolean onlyRepeats = savedBefore && outcome.getCode() == Code.DONE;
-    if (!onlyRepeats && outcome.getBatchDecided() == 0) {
+    // A viewer must not be able to push changes out of the audit log.
+    if (!onlyRepeats && outcome.getBatchDecided() == 0 && !command.hasSignOut()) {
       audit(command, token, outcome);
     }
     return outcome;
@@ -267,7 +268,7 @@ final class RequestApplier {
               PUT_LIST,
               REMOVE_LIST ->
               Role.OPERATOR;
-          case SIGN_ON -> Role.VIEWER;
+          case SIGN_ON, SIGN_OUT -> Role.VIEWER;
           default -> Role.ADMINISTRATOR;
         };
     if (token.getRole().compareTo(needed) < 0) {
@@ -433,6 +434,7 @@ final class RequestApplier {
       case ISSUE_TOKEN -> parts.tokens.issue(command.getIssueToken());
       case SIGN_ON -> parts.tokens.issue(command.getSignOn());
       case REVOKE_TOKEN -> parts.tokens.revoke(command.getRevokeToken(), nowMs);
+      case SIGN_OUT -> parts.tokens.signOut(token);
       case ENABLE_TOKEN -> parts.tokens.enable(command.getEnableToken());
       case SEAL ->
           parts.lifecycle = parts.lifecycle.toBuilder().setSealedAs(command.getSeal()).build();

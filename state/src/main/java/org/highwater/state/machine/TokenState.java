@@ -67,6 +67,17 @@ public final class TokenState {
     }
   }
 
+  /** A person gets a token at each sign-on, and so at each coordinator's address. */
+  void signOut(Token caller) {
+    String person = caller.getPersonId();
+    all().stream()
+        .filter(
+            one ->
+                one.getId().equals(caller.getId())
+                    || (!person.isEmpty() && one.getPersonId().equals(person)))
+        .forEach(one -> put(one.toBuilder().setSignOuts(one.getSignOuts() + 1).build()));
+  }
+
   /** Forgets the tokens of sign-ons that have expired. */
   void forgetSignOns(long nowMs) {
     Predicate<Token> isOver =
@@ -215,7 +226,7 @@ public final class TokenState {
 
   private static long bytesInBackup(Token token) {
     return token.getPerson().isEmpty()
-        ? SizeLimits.bytesOf(token.toBuilder().clearRevokedAtMs().build())
+        ? SizeLimits.bytesOf(token.toBuilder().clearRevokedAtMs().clearSignOuts().build())
         : 0;
   }
 }

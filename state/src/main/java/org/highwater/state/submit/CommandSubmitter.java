@@ -61,6 +61,7 @@ public final class CommandSubmitter {
           Command.KindCase.DECIDE_ROUTE,
           Command.KindCase.ISSUE_TOKEN,
           Command.KindCase.SIGN_ON,
+          Command.KindCase.SIGN_OUT,
           Command.KindCase.KEEP_REPLY,
           Command.KindCase.ENABLE_TOKEN,
           Command.KindCase.NAME_DEVICES,

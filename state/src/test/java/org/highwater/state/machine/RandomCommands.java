@@ -37,6 +37,7 @@ import org.highwater.state.message.MemberSite;
 import org.highwater.state.message.NameDevices;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.RecordIncidents;
+import org.highwater.state.message.Reseal;
 import org.highwater.state.message.RestorePart;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RollUp;
@@ -119,6 +120,8 @@ final class RandomCommands {
       case NOTE_CERTIFICATE ->
           command.setNoteCertificate(
               MemberCertificate.newBuilder().setName(name()).setSerial(small()));
+      case RESEAL -> command.setReseal(Reseal.newBuilder().putTexts(small(), small()));
+      case SIGN_OUT -> command.setSignOut(true);
       case NOTE_SITE ->
           command.setNoteSite(MemberSite.newBuilder().setName(name()).setSite(small()));
       case SUBMIT -> command.setSubmit(submit());

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.openqa.selenium.Keys;
 
 /** Tokens are issued, revoked and signed out, in several tabs. */
@@ -46,7 +45,6 @@ class ConsoleAccessIT extends ConsoleLab {
   }
 
   @Test
-  @ExpectedToFail("C-104: each coordinator's address has its own storage in the browser")
   void signingOutAtOneCoordinatorSignsOutAtTheOthers() {
     browser.inAnotherTab(
         () -> {
@@ -54,6 +52,7 @@ class ConsoleAccessIT extends ConsoleLab {
           browser.clickButton("Sign out");
           browser.awaitText(".sign-in", "Your token");
         });
+    browser.awaitText(".sign-in", "signed out in another tab");
     browser.open(browser.url());
     browser.await("a page", () -> browser.has("h1"));
     assertThat(browser.has(".sign-in")).isTrue();

@@ -77,9 +77,7 @@ class ReplaceVoterIT {
         .ok();
     operator.start(C);
     await("the revocation", () -> operator.read(A, "/v1/revocations").toString().contains(serial));
-    assertThat(Run.on(cluster, "status").out()).contains("--sign-listed");
-    Run.on(cluster, "cert revoke --sign-listed --dir", certificate.getParent()).ok();
-    assertThat(operator.read(A, "/v1/revocations").path("unsigned")).isEmpty();
+    await("its signature", () -> operator.read(A, "/v1/revocations").path("unsigned").isEmpty());
     Path ofSwitch = certificate.resolveSibling("switch-0.revoked");
     await(
         "a switch to hear",

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.history.HistoryKeeper;
 import org.highwater.core.catalog.Catalog;
@@ -41,6 +42,7 @@ public record Backend(
     DeliveryConfirmer confirmer,
     Fleet fleet,
     PeerCertificates switchCertificates,
+    DestinationSecrets secrets,
     Admission admission,
     HistoryKeeper history,
     PrometheusMeterRegistry metrics) {

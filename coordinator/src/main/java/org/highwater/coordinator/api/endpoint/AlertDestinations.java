@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -49,14 +50,20 @@ final class AlertDestinations {
 
   Reply put(Call call) {
     AlertDestination destination = asked(call);
-    backend.change(call, Command.newBuilder().setPutDestination(destination));
+    backend.change(
+        call, Command.newBuilder().setPutDestination(backend.secrets().toSave(destination)));
     return Reply.json(view(destination, call));
   }
 
   /** Names the settings that a {@code PUT} would change, so that no secret has to be shown. */
   Reply explain(Call call) {
     AlertDestination next = asked(call);
-    Optional<AlertDestination> saved = backend.state().alerts().destination(next.getName());
+    Optional<AlertDestination> saved =
+        backend
+            .state()
+            .alerts()
+            .destination(next.getName())
+            .map(one -> backend.secrets().opened(one).orElse(one));
     ObjectNode json = Json.object().put("name", next.getName());
     ArrayNode changes = json.putArray("changes");
     for (var setting : SETTINGS) {
@@ -121,11 +128,7 @@ final class AlertDestinations {
       destination.setUrl(listedAs(destination).getUrl());
     }
     if (body.flag("keep_bearer_token", false) && destination.getCredential().isEmpty()) {
-      backend
-          .state()
-          .alerts()
-          .destination(destination.getName())
-          .ifPresent(before -> keepToken(before, destination));
+      toCarryOver(destination.getName()).ifPresent(before -> keepToken(before, destination));
     }
     if (DestinationUrls.exposesSecret(destination.build())
         && !body.flag("allow_plain_http", false)) {
@@ -152,12 +155,27 @@ final class AlertDestinations {
     destination.setBasicUser(body.text("basic_user")).setCredential(body.text("basic_password"));
   }
 
-  /** The saved destination, for a request that repeats its URL as it is listed. */
-  private AlertDestination listedAs(AlertDestination.Builder destination) {
+  /** The saved destination, for a request that keeps one of its secrets. */
+  private Optional<AlertDestination> toCarryOver(String name) {
     return backend
         .state()
         .alerts()
-        .destination(destination.getName())
+        .destination(name)
+        .map(
+            saved ->
+                backend
+                    .secrets()
+                    .opened(saved)
+                    .orElseThrow(
+                        () ->
+                            new Problem(
+                                Problem.Kind.UNAVAILABLE,
+                                name + ": " + DestinationSecrets.LOCKED)));
+  }
+
+  /** The saved destination, for a request that repeats its URL as it is listed. */
+  private AlertDestination listedAs(AlertDestination.Builder destination) {
+    return toCarryOver(destination.getName())
         .filter(saved -> DestinationUrls.masked(saved.getUrl()).equals(destination.getUrl()))
         .orElseThrow(
             () ->

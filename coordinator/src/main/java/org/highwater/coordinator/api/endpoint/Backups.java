@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.highwater.coordinator.access.DestinationSecrets;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -19,10 +20,12 @@ import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.identity.RevocationList;
 import org.highwater.state.machine.SizeLimits;
 import org.highwater.state.machine.TokenState;
+import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.RestorePart;
+import org.highwater.state.message.SavedAlerts;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.RequestIds;
 
@@ -60,7 +63,8 @@ public final class Backups {
   private Reply file() {
     Backup backup;
     try {
-      backup = BackupFile.locked(backend.state().backup(), backend.config().tls().authority());
+      backup =
+          BackupFile.locked(opened(backend.state().backup()), backend.config().tls().authority());
     } catch (IOException e) {
       throw new Problem(Problem.Kind.UNAVAILABLE, "cannot encrypt the backup's secrets: " + e);
     }
@@ -68,6 +72,26 @@ public final class Backups {
     String file = "highwater-backup-" + backup.getTakenAtMs() + ".json";
     return Reply.json(BackupFile.document(backup))
         .withHeader("Content-Disposition", "attachment; filename=\"" + file + "\"");
+  }
+
+  /** A backup's secrets are for the authority, so that a cluster of another can be given them. */
+  private Backup opened(Backup backup) {
+    SavedAlerts.Builder alerts = backup.getAlerts().toBuilder().clearDestinations();
+    for (AlertDestination saved : backup.getAlerts().getDestinationsList()) {
+      alerts.addDestinations(
+          backend
+              .secrets()
+              .opened(saved)
+              .orElseThrow(
+                  () ->
+                      new Problem(
+                          Problem.Kind.UNAVAILABLE,
+                          "the destination "
+                              + saved.getName()
+                              + ": "
+                              + DestinationSecrets.LOCKED)));
+    }
+    return backup.toBuilder().setAlerts(alerts).build();
   }
 
   /** One at a time, since an attempt that was given up may still be being read. */
@@ -80,7 +104,9 @@ public final class Backups {
           "this backup is of a newer cluster: run \"highwater upgrade finalize\" first");
     }
     Backup backup =
-        whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
+        backend.secrets().toSave(whole, backend.state().wireVersion()).toBuilder()
+            .setQueries(whole.getQueries().toBuilder().clearRefused())
+            .build();
     Backup.Builder rest =
         backup.getSerializedSize() > PART_BYTES ? sendAhead(call, backup) : backup.toBuilder();
     rest.setIdsFromClock(true)

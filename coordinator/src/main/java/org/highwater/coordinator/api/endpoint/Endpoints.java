@@ -116,6 +116,7 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/revocations", VIEWER, members::revocations),
         new Endpoint(PUT, "/v1/revocations/{serial}", ADMINISTRATOR, members::revoke),
         new Endpoint(GET, "/v1/me", VIEWER, tokens::me),
+        new Endpoint(POST, "/v1/me/sign-out", VIEWER, tokens::signOut),
         new Endpoint(GET, "/v1/tokens", ADMINISTRATOR, tokens::list),
         new Endpoint(POST, "/v1/tokens", ADMINISTRATOR, tokens::issue),
         new Endpoint(DELETE, "/v1/tokens/{id}", ADMINISTRATOR, tokens::revoke),

@@ -118,6 +118,7 @@ public final class Health {
             .put("waiting_for", backend.unfitBecause().orElse(null))
             .put("leader", backend.log().leader().orElse(null))
             .put("time_ms", nowMs)
+            .put("sign_outs", call.token().getSignOuts())
             .put("clock_disagreement_ms", backend.fleet().clockDisagreementMs())
             .put("unsigned_revocations", backend.state().unsignedRevocations().size())
             .put("awaits_switch_clocks", backend.fleet().awaitsSwitchClocks())

@@ -45,6 +45,14 @@ public final class Tokens {
     return Reply.json(json);
   }
 
+  /** Each console reads the count in its status, and leaves once that has risen. */
+  Reply signOut(Call call) {
+    backend.requireUpgradeFromWire9();
+    backend.change(call, Command.newBuilder().setSignOut(true));
+    backend.catchUp();
+    return Reply.json(Json.object());
+  }
+
   Reply list(Call call) {
     backend.catchUp();
     return ArrayReply.of(
