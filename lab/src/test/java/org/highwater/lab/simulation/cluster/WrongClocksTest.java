@@ -261,6 +261,26 @@ class WrongClocksTest {
     assertPublishesThePresent();
   }
 
+  @Test
+  void aRestartOfAllCoordinatorsWaitsForNoSwitchThoughHalfAreAway() {
+    restartTheCoordinatorsWithHalfOfTheSwitches(false);
+    assertPublishesThePresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-3035: after a power cut of the coordinators, half of the switches get no answers",
+      withExceptions = AssertionError.class)
+  void aRebootOfAllCoordinatorsWaitsForNoSwitchThoughHalfAreAway() {
+    restartTheCoordinatorsWithHalfOfTheSwitches(true);
+    assertPublishesThePresent();
+  }
+
+  private void restartTheCoordinatorsWithHalfOfTheSwitches(boolean powerCut) {
+    startWithQueries();
+    cutBackAndRestartTheVoters(cluster.switches.size() / 2, 500, 0, powerCut);
+  }
+
   /** T-704. */
   @ParameterizedTest(name = "after a stop of {0} ms")
   @ValueSource(ints = {20_000, 200_000})
@@ -313,6 +333,11 @@ class WrongClocksTest {
   private void stopAllAndStartTheVoters(
       int switchesLeft, int stopMs, int fastMs, boolean powerCut) {
     startWithQueries();
+    cutBackAndRestartTheVoters(switchesLeft, stopMs, fastMs, powerCut);
+  }
+
+  private void cutBackAndRestartTheVoters(
+      int switchesLeft, int stopMs, int fastMs, boolean powerCut) {
     cluster.switches.stream()
         .skip(switchesLeft)
         .forEach(host -> cluster.network.crash(host, false));
