@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.highwater.consensus.seats.Run;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -275,16 +276,16 @@ class ScriptedFaultsTest {
   }
 
   @Test
-  void aRebootedVoterMakesNoMajorityWithOneThatAnotherHasSeenToLoseTime() {
-    for (SimulatedMachine putBack : List.of(a, b)) {
-      SimulatedMachine.Image image = putBack.image();
-      cluster.isolate(c);
-      cluster.run(3_000);
-      cluster.heal();
-      putBack.putBack(image);
-      c.rebootWith(c.disk);
-      cluster.assertAllServe();
-    }
+  void aRebootedVoterIsNotAdmittedOnTheWordOfOneThatAnotherHasSeenToLoseTime() {
+    SimulatedMachine.Image image = b.image();
+    Run run = b.seatTable().own();
+    cluster.run(3_000);
+    b.putBack(image);
+    c.rebootWith(c.disk);
+
+    cluster.runUntil(() -> c.process().orElseThrow().isAdmitted(), SimulatedCluster.PATIENCE_MS);
+    assertThat(c.seatTable().runs().get(1)).as("the run of b").isGreaterThan(run);
+    cluster.assertAllServe();
   }
 
   @Test
