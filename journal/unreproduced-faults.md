@@ -4,7 +4,6 @@ A model that had not written the code read the docs and journal of `43ab4b1a`, a
 
 | id | class | what happens | source |
 | --- | --- | --- | --- |
-| K-204 | loss | With two of three voters' clocks ten minutes ahead, live pipes and flow exports lost epochs for good; `lab check` fails. Cause only supposed | journal/runs/promises-on-the-new-paths.md, finding 3 |
 | K-205 | loss | After a failover an early alert was resolved in mid-flood. Said to be fixed, but "no run followed that commit" | journal/runs/promises-after-the-redesigns.md |
 | K-208 | time | A recorded kestrel storm with two killed collapsed: 29% ok, no switches, 3,852 answers not come. No logs; cause guessed | journal/runs/toward-the-targets.md |
 | K-209 | time | The soak failed: an answer waited 13.2 s, 136 were no_data, a coordinator took 440 s to catch up (put down to R-10) | journal/runs/soak.md |

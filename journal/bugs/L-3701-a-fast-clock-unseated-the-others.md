@@ -31,7 +31,7 @@ A third, to say in every status that it had no run, passed the simulation and fa
 ## Test
 
 `SeatModelTest` has the new steps `FAST_CLOCK` and `EXCUSE`, and shows a loss in 9 steps if a suspect is excused without a majority.
-`ScriptedFaultsTest.aClockThatGainsTimeUnseatsNobody`, `SeededFaultsTest.clocksThatGainTimeAmidTheFaultsLoseNothingAndAllComeBack`, `LostTimeVerdictTest` and `SeatsTest` run the real code. All of `SeededFaultsTest` passed with 600 seeds each. The tester's script passes.
+`ScriptedFaultsTest.aClockThatGainsTimeUnseatsNobody`, `SeededFaultsTest.clocksThatGainTimeAmidTheFaultsLoseNothingAndAllComeBack`, `LostTimeVerdictTest` and `SeatsTest` run the real code. `ScriptedFaultsTest.aRebootedVoterIsNotAdmittedOnTheWordOfOneThatAnotherHasSeenToLoseTime` has the first design's hole. Those of `ScriptedFaultsTest` and `SeatsTest` were seen to fail without their parts of the fix. The tester's script passes.
 
 `SeatsTest.aRunThatLostTimeStaysEndedAndTheNextCounts` now gives the verdict itself, and also shows that neither a restart nor an hour's drift clears a suspect. No real slew was run, since that would move a shared machine's clock.
 

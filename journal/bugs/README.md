@@ -42,6 +42,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-3701](L-3701-a-fast-clock-unseated-the-others.md). One fast clock unseated all the healthy voters
 - [PF-3004](PF-3004-an-old-disk-kept-a-cluster-down.md). One old disk kept a rebooted cluster down
 - [L-3704](L-3704-no-catching-up-on-short-disks.md). When all disks were short, a restarted follower never caught up
+- [K-204](K-204-wrong-voters-cost-live-input.md). While most voters' clocks are wrong, live input loses its epochs
+- [K-3035](K-3035-half-of-the-switches-after-a-power-cut.md). Answers waited after all coordinators restarted beside a cut
+- [K-3021](K-3021-an-error-from-ratis-in-a-hand-over.md). A leader logged an error from Ratis while it handed over the lead
 - [L-3703](L-3703-a-bad-bit-stopped-every-series.md). One bad bit in the leader's store stopped every series
 
 ## Incidents, alerts and windows by label, found at `eb42b7bc` or in their fixes
