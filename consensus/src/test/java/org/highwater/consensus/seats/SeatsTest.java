@@ -2,6 +2,8 @@ package org.highwater.consensus.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -89,6 +91,17 @@ class SeatsTest {
     nowMs += 13_000;
     slewedMs += 1_000;
     assertThat(actsOnBWithItsClockAt(nowMs - 2_600)).isFalse();
+  }
+
+  @Test
+  void anOffsetInAnEarlierReleasesMarkStillShowsALoss() throws IOException {
+    String json =
+        """
+        {"run": {"disk": 1, "start": 1, "ended": false}, "atLeastMs": 0, "atMs": 1000000}""";
+    a.replace(a.table(), Map.of("b", new ObjectMapper().readValue(json, ClockOffset.class)));
+    a.resume("a:1");
+    assertThat(a.suspects(0)).isEmpty();
+    assertThat(actsOnBWithItsClockAt(nowMs - 1_000)).isFalse();
   }
 
   @Test
