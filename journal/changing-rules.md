@@ -20,7 +20,7 @@ One command sets a rule's duration, hold-down and `on_degraded`. Its number stay
 
 A paused rule keeps and resolves its firing alerts, and raises no other key. Ending the pause sets the first epoch that may raise one: that in which the newest versions of its query and lists all hold. So a late revision of a mixed epoch raises nothing either. It is one number in the rule, and one test in `AlertTracker`.
 
-`apply` pauses a rule only if two or more of its query, its lists, its destination and its own settings change. One change alone is atomic. Webhooks are never paused, since a lost alert is their worse fault.
+`apply` pauses a rule only if two or more of its query, its lists, its destination and its own settings change. One change alone is atomic. For a rule on prefixes, the changes of the owner's other queries for destinations and other rules for routes count too, and its pause lasts until those hold ([A-5411](bugs/A-5411-a-network-between-two-edits.md)). Webhooks are never paused, since a lost alert is their worse fault.
 
 The pause has no timer. One that lapsed would end in the very mixture that it is for. The price is that an interrupted run leaves new floods without routes until the next run. `alert list` shows that as the rule's trouble, and `apply --dry-run` as a difference.
 
@@ -28,4 +28,4 @@ The pause has no timer. One that lapsed would end in the very mixture that it is
 
 A refusal that comes after a query's replacement does not take that back ([Y-5](bugs/Y-5-a-refused-apply-changed-the-rest.md)). Keeping every old query to the end would need room for all of them at once.
 
-Two more gaps were only read. A pause stops new keys, but a prefix that already fires and awaits approval could be proved from a mixed epoch. And a pruned rule whose successor has another destination is removed without waiting for a router's late revisions.
+One more gap was only read: a pruned rule whose successor has another destination is removed without waiting for a router's late revisions.

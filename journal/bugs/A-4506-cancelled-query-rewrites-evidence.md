@@ -12,7 +12,7 @@ The last minute's epochs are judged by the rules that are known now. Once the ol
 
 ## Fix
 
-A narrower query that has ended counts for the epochs that it answered, as if it had had a rule.
+A narrower query that has ended counts for the epochs that it answered, as if it had had a rule. [A-5409](A-5409-a-removed-rule-drops-the-network.md) has since replaced this.
 
 ## Test
 

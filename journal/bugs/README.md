@@ -738,6 +738,15 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-5101](A-5101-a-host-keeps-an-unsent-route.md). A host's flood kept the unsent route of an ended carpet
 - [A-5104](A-5104-a-range-to-blocks-dropped-no-carpet.md). A range that stops at /24 no longer dropped an even carpet
 - [A-5105](A-5105-sampling-error-hid-a-dense-carpet.md). On samples, a range no longer dropped a dense carpet
+- [A-5401](A-5401-a-dry-run-keeps-a-proof.md). After a dry run, an ended carpet's /24 was dropped
+- [A-5403](A-5403-a-route-without-end.md). A /24 stayed dropped once its query for hosts was edited or cancelled
+- [A-5404](A-5404-a-fading-host-joins-a-carpet.md). As a host's flood left the window of a range to /24, its /23 was dropped
+- [A-5405](A-5405-no-incident-while-alertmanager-is-down.md). Attacks in an outage got no incident if their Alertmanager was down too
+- [A-5409](A-5409-a-removed-rule-drops-the-network.md). Removing the rule for /24s dropped their /16
+- [A-5410](A-5410-a-paused-rule-adds-a-route.md). A paused rule added a route
+- [A-5411](A-5411-a-network-between-two-edits.md). `apply` dropped a /16 between the edits of two thresholds
+- [A-5412](A-5412-a-filter-skips-the-wait.md). A carpet on one /24 dropped its /16 if the /24s had a filter and a longer window
+- [A-5413](A-5413-a-failover-loses-a-withdrawal.md). A withdrawal was lost in a failover while `mitigate` did not reply
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
 - [K-3002](K-3002-share-fires-for-a-bystander.md). An alert on a share fired for a bystander as traffic moved to a late router
 - [K-3044](K-3044-rules-without-early-notices.md). Nothing showed which rules get early notices

@@ -293,38 +293,65 @@ public final class RuleChanges {
 
   /**
    * The caller's rules for routes that depend on more than one of the things that a rehearsal found
-   * to change.
+   * to change. A rule for prefixes also depends on the other queries for destinations, and on the
+   * other rules for routes.
    *
    * @param edited the ids of the queries that are edited in place
    */
   public List<JsonNode> rulesToPause(Report rehearsal, Set<String> edited, boolean prune) {
-    List<JsonNode> rules = new ArrayList<>();
+    Set<String> ofAll = new HashSet<>();
+    wantedQueries.forEach(
+        (name, request) -> {
+          if (request.draft().listsDestinations()) {
+            ofAll.addAll(changedLists(request.draft(), rehearsal));
+            if (rehearsal.changes("query", name)) {
+              ofAll.add("query " + name);
+            }
+          }
+        });
+    Map<JsonNode, Set<String>> changes = new LinkedHashMap<>();
     for (JsonNode rule : ownRules()) {
-      String destination = rule.path("destination").asText();
-      if (!forRoutes.contains(destination)) {
-        continue;
-      }
-      String id = rule.path("query").asText();
-      Query query = QueryJson.parse(client.query(id).json().path("query"));
-      Set<String> lists = new HashSet<>(query.listNames());
-      if (edited.contains(id) && wantedQueries.containsKey(query.name())) {
-        lists.addAll(wantedQueries.get(query.name()).draft().listNames());
-      }
-      boolean endsWithItsQuery = !edited.contains(id) && rehearsal.changes("query", query.name());
-      boolean changesItself =
-          settingsFor(rule, query.name(), prune)
-              .filter(settings -> settings.equals(settingsOf(rule)))
-              .isEmpty();
-      long changes =
-          lists.stream().filter(list -> rehearsal.changes("list", list)).count()
-              + (edited.contains(id) ? 1 : 0)
-              + (endsWithItsQuery || changesItself ? 1 : 0)
-              + (rehearsal.changes("destination", destination) ? 1 : 0);
-      if (changes > 1) {
-        rules.add(rule);
+      if (forRoutes.contains(rule.path("destination").asText())) {
+        Query query =
+            QueryJson.parse(client.query(rule.path("query").asText()).json().path("query"));
+        Set<String> own = changesOf(rule, query, rehearsal, edited, prune);
+        ofAll.addAll(own);
+        changes.put(rule, query.listsDestinationPrefixes() ? ofAll : own);
       }
     }
-    return rules;
+    return changes.keySet().stream()
+        .filter(rule -> requireNonNull(changes.get(rule)).size() > 1)
+        .toList();
+  }
+
+  /** Names what changes of a rule itself, its query, its lists and its destination. */
+  private Set<String> changesOf(
+      JsonNode rule, Query query, Report rehearsal, Set<String> edited, boolean prune) {
+    boolean isEdited = edited.contains(rule.path("query").asText());
+    Set<String> changes = new HashSet<>(changedLists(query, rehearsal));
+    if (isEdited && wantedQueries.containsKey(query.name())) {
+      changes.addAll(changedLists(wantedQueries.get(query.name()).draft(), rehearsal));
+    }
+    boolean endsWithItsQuery = !isEdited && rehearsal.changes("query", query.name());
+    if (isEdited || endsWithItsQuery) {
+      changes.add("query " + query.name());
+    }
+    if (!endsWithItsQuery
+        && !settingsFor(rule, query.name(), prune).equals(Optional.of(settingsOf(rule)))) {
+      changes.add("rule " + rule.path("id").asText());
+    }
+    String destination = rule.path("destination").asText();
+    if (rehearsal.changes("destination", destination)) {
+      changes.add("destination " + destination);
+    }
+    return changes;
+  }
+
+  private static List<String> changedLists(Query query, Report rehearsal) {
+    return query.listNames().stream()
+        .filter(list -> rehearsal.changes("list", list))
+        .map(list -> "list " + list)
+        .toList();
   }
 
   /** Whether the files themselves say that this saved rule is to go. */

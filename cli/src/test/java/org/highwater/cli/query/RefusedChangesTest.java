@@ -386,6 +386,26 @@ class RefusedChangesTest {
     assertThat(changes).containsExactly("PATCH /v1/queries/q-1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"dst_ip/16, dst_ip/24, true", "dst_ip/16, src_ip, false", "dst_ip, dst_ip/24, false"})
+  void aRuleForPrefixesIsPausedWhileItsQueryAndAnotherForDestinationsChange(
+      String key, String otherKey, boolean isPaused) throws IOException {
+    String own = FLOODS.replace("dst_ip", key);
+    String other = savedAs("q-2", "other").replace("dst_ip", otherKey);
+    replies.put("GET /v1/queries", "{'queries': [" + own + ", " + other + "]}");
+    replies.put("GET /v1/queries/q-1", own);
+    replies.put("POST /v1/queries/q-2/explain", "{'verdict': 'fits'}");
+    replies.put("PATCH /v1/queries/q-2", "{'id': 'q-2', 'version': 2, 'from_epoch': 12}");
+    describeRule(SETTINGS);
+    allowEdits();
+    String queries =
+        LOWERED.replace("dst_ip", key)
+            + LOWERED.replace("floods", "other").replace("dst_ip", otherKey);
+    assertThat(applyWithRules(queries, "{query: floods, to: bgp}")).isZero();
+    assertThat(changes).contains("PATCH /v1/queries/q-1", "PATCH /v1/queries/q-2");
+    assertThat(ruleBodies).hasSize(isPaused ? 2 : 0);
+  }
+
   @Test
   void aRefusedRunEndsItsPause() throws IOException {
     describeRule(SETTINGS);

@@ -29,7 +29,7 @@ final class LeaseDelivery extends DeliveryQueue {
   /** While delivery fails, each rule is also followed ahead of it, to show what is firing. */
   private final Map<Long, RuleOutbox> lookAheads = new HashMap<>();
 
-  private final Map<Long, List<AlertTrack>> firingNow = new HashMap<>();
+  private final Map<Long, FiringTracks> firingNow = new HashMap<>();
   private final ResolvedAlerts resolved = new ResolvedAlerts();
 
   private List<Alert> repeats = List.of();
@@ -54,11 +54,11 @@ final class LeaseDelivery extends DeliveryQueue {
   @Override
   AlertProgress progressOf(AlertRule rule) {
     AlertProgress.Builder progress = super.progressOf(rule).toBuilder();
-    List<AlertTrack> present = firingNow.get(rule.getNumber());
+    FiringTracks present = firingNow.get(rule.getNumber());
     if (present != null) {
-      progress.setPresent(FiringTracks.newBuilder().addAllTracks(present));
+      progress.setPresent(present);
     }
-    return progress.build();
+    return AlertState.keepingPresentOf(state.alerts().progressOf(rule), progress.build());
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.FiringTracks;
 import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.message.RaisedAlerts;
 import org.highwater.state.message.RouteDecision;
@@ -208,13 +209,19 @@ final class RuleOutbox {
     return marked.build();
   }
 
-  /** Reads on and sends nothing, and returns what is firing by then. */
-  List<AlertTrack> skim(AlertRule rule, AnswerReader reader) {
+  /** Reads on and sends nothing, and returns what has fired by then. */
+  FiringTracks skim(AlertRule rule, AnswerReader reader) {
     if (!isIdle(rule, reader)) {
       read(rule, reader, Integer.MAX_VALUE);
       accepted();
     }
-    return delivered(rule).getTracksList().stream().filter(AlertTrack::getFiring).toList();
+    AlertProgress read = delivered(rule).toBuilder().clearPresent().build();
+    return FiringTracks.newBuilder()
+        .addAllTracks(AlertState.firingIn(read))
+        .addAllEnded(read.getEndedList())
+        .setPosition(read.getPosition())
+        .setUnreadEpoch(AlertState.firstUnreadIn(read))
+        .build();
   }
 
   /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */

@@ -23,7 +23,6 @@ import org.highwater.state.message.EndedIncident;
 import org.highwater.state.message.IncidentAlert;
 import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.IncidentRule;
-import org.highwater.state.message.OpenEpoch;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.RouteReport;
 
@@ -83,9 +82,9 @@ final class KnownAlerts {
     byQuery.computeIfAbsent(rule.getQuery(), query -> new LinkedHashSet<>());
     if (AlertState.isStanding(rule)) {
       watched.add(rule.getQuery());
-      // A rule whose leases are stuck reads on elsewhere, and shows only what is firing.
-      if (!progress.hasPresent()) {
-        awaitedEpochs.merge(rule.getQuery(), firstUnreadIn(progress), Math::min);
+      long unreadEpoch = AlertState.firstUnreadIn(progress);
+      if (unreadEpoch != 0 || !progress.hasPresent()) {
+        awaitedEpochs.merge(rule.getQuery(), unreadEpoch, Math::min);
       }
     }
     if (progress.getRoutesCount() > 0) {
@@ -95,7 +94,9 @@ final class KnownAlerts {
           .keySet()
           .forEach(key -> leftOut.add(new Name(rule.getNumber(), key)));
     }
-    for (EndedIncident ended : progress.getEndedList()) {
+    // A rule whose leases are stuck reads on elsewhere.
+    for (EndedIncident ended :
+        progress.hasPresent() ? progress.getPresent().getEndedList() : progress.getEndedList()) {
       addAlert(rule, ended.getKey(), ended.getSinceEpoch(), ended.getResolvedEpoch());
     }
     for (AlertTrack track : AlertState.firingIn(progress)) {
@@ -124,14 +125,6 @@ final class KnownAlerts {
                       .map(text -> route.setRoute(text).build())
                       .toList());
             });
-  }
-
-  private static long firstUnreadIn(AlertProgress progress) {
-    long epoch = progress.getNextEpoch();
-    for (OpenEpoch open : progress.getOpenEpochsList()) {
-      epoch += open.getEpoch() == epoch ? 1 : 0;
-    }
-    return epoch;
   }
 
   /** By query, the first epoch of which one of its rules has read no answer. */

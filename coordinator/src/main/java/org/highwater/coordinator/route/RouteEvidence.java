@@ -1,6 +1,7 @@
 package org.highwater.coordinator.route;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +34,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key wider than a host is <em>proved</em> by an epoch if {@link SpreadFloods} finds it there
  * and in as many epochs before as the rule's {@code for} asks. Only answers that lack no awaited
- * switch count, together with those of the owner's other queries over the same reports. A proof
- * begins a route only while it is recent. It keeps one that a peer was sent while the alert fires,
- * but for only a hold-down once a later answer has refuted it, so a host's flood does not prolong a
- * carpet's route. journal/evidence-for-wide-routes.md has the options.
+ * switch count, together with those of the owner's other queries over the same reports.
+ *
+ * <ul>
+ *   <li>Only the newest epoch that can be judged gives a first proof, and none in which the rule
+ *       was paused. So no change of rules gives the past another meaning.
+ *   <li>While the key is listed, a narrower rule that has gone still counts, and so does the last
+ *       answer of its query. So nothing is proved because something else went away.
+ *   <li>A proof lasts for a hold-down once the key is listed without one, for whatever reason, and
+ *       for a minute at most unless a peer was sent the route.
+ * </ul>
+ *
+ * <p>journal/evidence-for-wide-routes.md has the options.
  */
 public final class RouteEvidence {
   /** The rule's own answers, as far as it has read them. */
@@ -76,6 +85,7 @@ public final class RouteEvidence {
           + " narrower routes";
   static final String TOO_BRIEF =
       "its own flood has not lasted as long as its rule asks, or as a narrower rule's window";
+  static final String PAUSED = "its rule is paused, or was when the newest answers were counted";
 
   /** Which revision of each query's answer a finding rests on. */
   private record Basis(
@@ -91,8 +101,9 @@ public final class RouteEvidence {
    * @param shown the listed hosts, and the prefixes that pass without theirs
    * @param refuted the other prefixes, as far as there were answers to judge them by
    */
-  private record Finding(Basis basis, Set<Target> shown, Set<Target> refuted) {
+  private record Finding(Basis basis, Set<Target> listed, Set<Target> shown, Set<Target> refuted) {
     Finding {
+      listed = Set.copyOf(listed);
       shown = Set.copyOf(shown);
       refuted = Set.copyOf(refuted);
     }
@@ -124,7 +135,7 @@ public final class RouteEvidence {
       AlertTrack track = after.getTracks(i);
       if (needsProof(rule, stored, track)) {
         if (judgement == null) {
-          judgement = new Judgement(rule, stored, state, own, published);
+          judgement = new Judgement(rule, stored, earlier.values(), state, own, published);
         }
         AlertTrack last = earlier.get(track.getKey());
         boolean isSame =
@@ -133,8 +144,7 @@ public final class RouteEvidence {
                 && last.getTraffic().equals(track.getTraffic());
         AlertTrack verdict = last != null && isSame ? last : AlertTrack.getDefaultInstance();
         boolean hasStood =
-            hasRoute(after, track.getKey())
-                && !RouteWatch.wasNeverSent(after, state.alerts().progressOf(rule), track.getKey());
+            RouteWatch.wasSent(after, state.alerts().progressOf(rule), track.getKey());
         judged.setTracks(i, judgement.on(track, verdict, hasStood));
       } else if (isJudged(track)) {
         judged.setTracks(i, withoutVerdict(track));
@@ -154,7 +164,11 @@ public final class RouteEvidence {
   }
 
   private static AlertTrack.Builder withoutVerdict(AlertTrack track) {
-    return track.toBuilder().clearProvedEpoch().clearUnproved().clearRefutedSince();
+    return track.toBuilder()
+        .clearProvedEpoch()
+        .clearUnproved()
+        .clearRefutedSince()
+        .clearNarrowerQueries();
   }
 
   private static boolean isJudged(AlertTrack track) {
@@ -212,6 +226,7 @@ public final class RouteEvidence {
     private final Published published;
     private final List<StoredQuery> forHosts;
     private final List<StoredQuery> forNarrowerRoutes;
+    private final Set<Long> withRoutes;
     private final Map<Long, @Nullable Finding> current = new HashMap<>();
     private final long newestEpoch;
     private final long completeEpoch;
@@ -220,6 +235,7 @@ public final class RouteEvidence {
     Judgement(
         AlertRule rule,
         StoredQuery stored,
+        Collection<AlertTrack> verdicts,
         ClusterState state,
         OwnAnswers own,
         Published published) {
@@ -232,20 +248,21 @@ public final class RouteEvidence {
               .filter(other -> other.number() != stored.number())
               .toList();
       forHosts = others.stream().filter(other -> listsHosts(other.newest().query())).toList();
-      Set<Long> withRoutes =
+      withRoutes =
           state.alerts().rules().stream()
               .filter(other -> other.getOnKeys() && other.getOwner().equals(rule.getOwner()))
               .filter(other -> other.getDestination().equals(rule.getDestination()))
               .map(AlertRule::getQuery)
               .collect(Collectors.toSet());
-      // The rules of a query that has ended are forgotten, and its epochs must not read
-      // differently.
-      long present = Epochs.at(state.timeMs());
+      Set<Long> remembered =
+          verdicts.stream()
+              .flatMap(track -> track.getNarrowerQueriesList().stream())
+              .collect(Collectors.toSet());
       forNarrowerRoutes =
           others.stream()
               .filter(
                   other ->
-                      withRoutes.contains(other.number()) || other.planned().lastEpoch() <= present)
+                      withRoutes.contains(other.number()) || remembered.contains(other.number()))
               .filter(other -> listsNarrowerPrefixes(other.newest().query()))
               .toList();
       newestEpoch = own.newestEpoch();
@@ -297,13 +314,24 @@ public final class RouteEvidence {
       long proved = last.getProvedEpoch();
       long refuted = 0;
       boolean isShown = false;
+      boolean mayBegin = true;
       long firstEpoch = Math.max(oldestEpoch, track.getSinceEpoch());
       for (long epoch = newestEpoch; epoch >= firstEpoch && epoch > proved; epoch--) {
         Finding finding = findingAt.apply(epoch);
-        if (finding != null && finding.shown().contains(target)) {
+        if (finding == null) {
+          continue;
+        }
+        if (finding.shown().contains(target)) {
           isShown |= refuted == 0;
-          proved = hasLasted(target, query, epoch, findingAt) ? epoch : proved;
-        } else if (finding != null && finding.refuted().contains(target)) {
+          boolean counts = (proved != 0 && hasStood) || (mayBegin && !wasPausedBefore(epoch));
+          proved = counts && hasLasted(target, query, epoch, findingAt) ? epoch : proved;
+        } else if (finding.refuted().contains(target)) {
+          refuted = Math.max(refuted, epoch);
+          mayBegin = false;
+        } else if (!finding.listed().contains(target)) {
+          mayBegin &= !finding.basis().isComplete();
+        } else if (proved != 0 && epoch < completeEpoch && finding.basis().isComplete()) {
+          // The answers that could have renewed its proof are overdue, or will never come.
           refuted = Math.max(refuted, epoch);
         }
       }
@@ -314,16 +342,33 @@ public final class RouteEvidence {
       boolean holds =
           unprovedThrough < proved + rule.getHoldDownEpochs()
               && (hasStood || proved >= oldestEpoch);
-      AlertTrack.Builder judged = withoutVerdict(track);
+      AlertTrack.Builder judged =
+          withoutVerdict(track).addAllNarrowerQueries(toRemember(track, last));
       if (proved != 0 && holds) {
         return judged.setProvedEpoch(proved).setRefutedSince(isRefuted).build();
       } else if (isShown) {
-        return judged.setUnproved(TOO_BRIEF).build();
-      } else if (isRefuted
+        return judged.setUnproved(wasPausedBefore(completeEpoch) ? PAUSED : TOO_BRIEF).build();
+      } else if ((isRefuted && canBeProved(target, query))
           || (last.getUnproved().equals(NOT_SPREAD) && track.getAbsentEpochs() > 0)) {
         return judged.setUnproved(NOT_SPREAD).build();
       }
       return judged.setUnproved(canBeProved(target, query) ? INCOMPLETE : NO_QUERY).build();
+    }
+
+    /** Whether the run of epochs that would end with this one began in a pause. */
+    private boolean wasPausedBefore(long epoch) {
+      return epoch - rule.getForEpochs() + 1 < rule.getRaisesFromEpoch();
+    }
+
+    private List<Long> toRemember(AlertTrack track, AlertTrack last) {
+      return forNarrowerRoutes.stream()
+          .map(StoredQuery::number)
+          .filter(
+              number ->
+                  withRoutes.contains(number)
+                      || (track.getAbsentEpochs() == 0
+                          && last.getNarrowerQueriesList().contains(number)))
+          .toList();
     }
 
     private boolean canBeProved(Target target, Query query) {
@@ -358,9 +403,8 @@ public final class RouteEvidence {
       return forNarrowerRoutes.stream()
           .filter(other -> other.at(epoch).isActiveIn(epoch))
           .map(other -> other.at(epoch).query())
-          .filter(
-              other ->
-                  other.measure().equals(query.measure()) && other.filter().equals(query.filter()))
+          .filter(other -> other.measure().equals(query.measure()))
+          .filter(other -> !KeyTraffic.countedIn(prefix, other.filter().dstIp()).isEmpty())
           .filter(
               other ->
                   Listing.destinationOf(other).orElseThrow().longest(prefix.v6()) > prefix.length())
@@ -396,8 +440,6 @@ public final class RouteEvidence {
       }
       Query query = stored.at(epoch).query();
       Predicate<Query> isAlike = other -> Listing.countsPartsOf(other, query);
-      Predicate<Query> isUnlike =
-          isAlike.negate().and(other -> other.measure().equals(query.measure()));
       Basis basis =
           own.isComplete(epoch)
               ? new Basis(
@@ -405,7 +447,7 @@ public final class RouteEvidence {
                   true,
                   revisionsOf(forHosts, epoch, isAlike),
                   revisionsOf(forNarrowerRoutes, epoch, isAlike),
-                  revisionsOf(forNarrowerRoutes, epoch, isUnlike))
+                  unlikeOrEnded(epoch, query))
               : new Basis(revision, false, Map.of(), Map.of(), Map.of());
       Finding known = findings.get(epoch);
       if (known != null && known.basis().equals(basis)) {
@@ -420,13 +462,28 @@ public final class RouteEvidence {
       return finding;
     }
 
+    private Map<Long, Integer> unlikeOrEnded(long epoch, Query wide) {
+      Map<Long, Integer> revisions = new HashMap<>();
+      for (StoredQuery other : forNarrowerRoutes) {
+        long last = Math.min(epoch, other.planned().lastEpoch());
+        Query query = other.at(last).query();
+        if (other.at(last).isActiveIn(last)
+            && query.measure().equals(wide.measure())
+            && (last < epoch || !Listing.countsPartsOf(query, wide))) {
+          revisions.put(other.number(), published.latestRevision(other.number(), last));
+        }
+      }
+      return revisions;
+    }
+
     private Finding findingOf(Listing wide, Basis basis) {
       Set<Target> shown = new HashSet<>();
       Set<Target> refuted = new HashSet<>();
-      List<Target> listed = wide.answer().keys().stream().map(wide::targetOf).toList();
+      Set<Target> listed =
+          wide.answer().keys().stream().map(wide::targetOf).collect(Collectors.toSet());
       listed.stream().filter(target -> Listing.isHost(target.prefix())).forEach(shown::add);
       if (!basis.isComplete() || listed.size() == shown.size()) {
-        return new Finding(basis, shown, refuted);
+        return new Finding(basis, listed, shown, refuted);
       }
       List<Listing> hosts = overSameReports(wide, forHosts, basis.hosts());
       List<Listing> narrower = overSameReports(wide, forNarrowerRoutes, basis.narrower());
@@ -448,23 +505,28 @@ public final class RouteEvidence {
           }
         }
       }
-      return new Finding(basis, shown, refuted);
+      return new Finding(basis, listed, shown, refuted);
     }
 
     /**
      * What narrower rules with another window, filter or key drop, by as many of their answers as
-     * cover the wide one's window. Null while one of those is awaited.
+     * cover the wide one's window. Null while one of those is awaited. A query that has ended
+     * counts with its last answers, since nothing shows that their floods are over.
      */
     private @Nullable List<Part> floodsOfUnlikeRules(Listing wide, Set<Long> queries) {
       List<Part> floods = new ArrayList<>();
       for (StoredQuery other : forNarrowerRoutes) {
-        long epoch = wide.answer().epoch();
+        long epoch = Math.min(wide.answer().epoch(), other.planned().lastEpoch());
+        boolean hasEnded = epoch < wide.answer().epoch();
+        long firstEpoch = epoch - wide.answer().coveredEpochs() + 1;
         while (queries.contains(other.number())
-            && epoch >= wide.answer().windowStartEpoch()
+            && epoch >= firstEpoch
             && other.at(epoch).isActiveIn(epoch)) {
           int revision = published.latestRevision(other.number(), epoch);
           Listing part = revision < 0 ? null : listing(other, epoch, revision);
-          if (part == null || !part.countsLastEpochAs(wide)) {
+          if (part == null && hasEnded) {
+            break;
+          } else if (part == null || !(hasEnded || part.countsLastEpochAs(wide))) {
             return null;
           }
           floods.addAll(floodsIn(part));
@@ -474,11 +536,19 @@ public final class RouteEvidence {
       return floods;
     }
 
-    /** Only a range needs it. */
-    private @Nullable Listing windowBefore(Listing wide) {
-      long epoch = wide.answer().epoch() - wide.query().windowEpochs();
-      int revision = wide.query().isRange() ? published.latestRevision(stored.number(), epoch) : -1;
-      return revision < 0 ? null : listing(stored, epoch, revision);
+    /** The answers of the window before, oldest first. Only a range needs them. */
+    private List<Listing> windowBefore(Listing wide) {
+      List<Listing> listings = new ArrayList<>();
+      long last = wide.answer().epoch() - 1;
+      long first = last - wide.query().windowEpochs() + 1;
+      for (long epoch = first; wide.query().isRange() && epoch <= last; epoch++) {
+        int revision = published.latestRevision(stored.number(), epoch);
+        Listing listing = revision < 0 ? null : listing(stored, epoch, revision);
+        if (listing != null) {
+          listings.add(listing);
+        }
+      }
+      return listings;
     }
 
     /** Without the answers for its hosts, any listed prefix may be a carpet. */

@@ -79,6 +79,12 @@ public final class RouteWatch {
     return report.getNeverSent() && saved.getRoutesOrDefault(key, report).getNeverSent();
   }
 
+  /** Whether the key's route was announced and reached a peer, as a dry run's never does. */
+  static boolean wasSent(AlertProgress delivered, AlertProgress saved, String key) {
+    RouteReport report = delivered.getRoutesMap().get(key);
+    return report != null && wasAnnounced(report) && !wasNeverSent(delivered, saved, key);
+  }
+
   private final class Watched {
     /** A reply says nothing about a route that was announced after the question was sent. */
     private final Set<String> asked = new HashSet<>();

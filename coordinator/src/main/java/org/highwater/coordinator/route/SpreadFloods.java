@@ -11,12 +11,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.highwater.coordinator.route.Listing.Target;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the listed prefixes that pass their threshold <em>without their hosts</em>: by their lower
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Srivastava, 2003). It holds for distinct counts too, since those are subadditive.
  *
  * <p>A narrower prefix that gets a route of its own is discounted like a host, so that a carpet on
- * one /24 does not drop its /16.
+ * one /24 does not drop its /16. So is the largest that gets none, listed or not, so that this
+ * holds whatever the thresholds are, and while the carpet grows or fades.
  *
  * <p>It is wrong only if one of the answers is, so within the sum of their deltas.
  */
@@ -44,12 +46,16 @@ final class SpreadFloods {
   private record Hosts(Listing listing, NavigableMap<Prefix, List<Part>> byAddress) {}
 
   private final Listing wide;
+  private final List<Listing> narrower;
+  private final NavigableMap<Prefix, List<Part>> narrowerListed;
   private final List<Part> narrowerRoutes = new ArrayList<>();
   private final NavigableMap<Prefix, List<Part>> countedOtherwise;
   private final Set<Target> found = new HashSet<>();
 
-  private SpreadFloods(Listing wide, List<Part> countedOtherwise) {
+  private SpreadFloods(Listing wide, List<Listing> narrower, List<Part> countedOtherwise) {
     this.wide = wide;
+    this.narrower = narrower;
+    narrowerListed = byAddress(narrower.stream().flatMap(one -> partsOf(one).stream()).toList());
     this.countedOtherwise = byAddress(countedOtherwise);
   }
 
@@ -59,7 +65,7 @@ final class SpreadFloods {
    * @param hosts answers that can list single addresses; any one of them is enough
    * @param narrower the answers of other rules for routes
    * @param countedOtherwise the floods that rules with another window, filter or key drop
-   * @param windowBefore the wide query's answer of one window earlier, if there is one
+   * @param windowBefore the wide query's answers from one window earlier on, oldest first
    * @param mayPool false while an answer for hosts has yet to come
    */
   static Set<Target> in(
@@ -67,9 +73,9 @@ final class SpreadFloods {
       List<Listing> hosts,
       List<Listing> narrower,
       List<Part> countedOtherwise,
-      @Nullable Listing windowBefore,
+      List<Listing> windowBefore,
       boolean mayPool) {
-    SpreadFloods floods = new SpreadFloods(wide, countedOtherwise);
+    SpreadFloods floods = new SpreadFloods(wide, narrower, countedOtherwise);
     for (Listing other : narrower) {
       List<Listing> itsHosts =
           hosts.stream().filter(one -> Listing.countsPartsOf(one.query(), other.query())).toList();
@@ -77,13 +83,13 @@ final class SpreadFloods {
     }
     hosts.forEach(floods::discount);
     if (wide.query().isRange() && mayPool) {
-      floods.poolNeighbours(hosts, windowBefore == null ? List.of() : partsOf(windowBefore));
+      floods.poolNeighbours(hosts, windowBefore);
     }
     return floods.found;
   }
 
   static List<Part> provedIn(Listing listing, List<Listing> hosts) {
-    Set<Target> routes = in(listing, hosts, List.of(), List.of(), null, true);
+    Set<Target> routes = in(listing, hosts, List.of(), List.of(), List.of(), true);
     return partsOf(listing).stream().filter(part -> routes.contains(part.target())).toList();
   }
 
@@ -114,11 +120,28 @@ final class SpreadFloods {
           && key.lower()
                   - upperInside(target, byAddress)
                   - otherwiseInside(target)
-                  - hosts.unlistedUpper()
+                  - Math.max(hosts.unlistedUpper(), mostOfOneMorePrefix(target, byAddress))
               > wide.thresholdOf(key)) {
         found.add(target);
       }
     }
+  }
+
+  /** The most that one key of a narrower rule can have, beyond the parts that are discounted. */
+  private double mostOfOneMorePrefix(Target whole, NavigableMap<Prefix, List<Part>> discounted) {
+    Prefix prefix = whole.prefix();
+    DoubleStream unlisted =
+        narrower.stream()
+            .filter(other -> other.destination().longest(prefix.v6()) > prefix.length())
+            .mapToDouble(Listing::unlistedUpper)
+            .filter(Double::isFinite);
+    DoubleStream listed =
+        strictlyInside(prefix, narrowerListed)
+            .filter(part -> part.target().mayShareTrafficWith(whole))
+            .filter(
+                part -> !discounted.getOrDefault(part.target().prefix(), List.of()).contains(part))
+            .mapToDouble(part -> part.upper() - upperInside(part.target(), discounted));
+    return DoubleStream.concat(unlisted, listed).max().orElse(0);
   }
 
   private static NavigableMap<Prefix, List<Part>> byAddress(List<Part> parts) {
@@ -164,38 +187,50 @@ final class SpreadFloods {
   /**
    * A range cuts a carpet into prefixes of one to two thresholds each, however large it is, and any
    * one of them could be a single host. So neighbours pass together: their routes amount to one
-   * route for a wider prefix, from which one unlisted host is taken once. Neighbours look like an
-   * even carpet's prefixes: their lengths differ by at most one, and they fill at least half of
-   * every prefix on the way up. So a host's prefix does not borrow from a carpet elsewhere. Nor
-   * does one that may be mostly a single host.
+   * route for a wider prefix, from which listed hosts are taken, and one unlisted host once.
+   * Neighbours look like an even carpet's prefixes: their lengths differ by at most one, and they
+   * fill at least half of every prefix on the way up. So a host's prefix does not borrow from a
+   * carpet elsewhere. Nor does one that may be mostly a single host.
    */
-  private void poolNeighbours(List<Listing> hosts, List<Part> windowBefore) {
+  private void poolNeighbours(List<Listing> hosts, List<Listing> windowBefore) {
     List<Hosts> listedHosts =
         hosts.stream().map(one -> new Hosts(one, byAddress(hostsOf(one)))).toList();
-    NavigableMap<Prefix, List<Part>> narrower = byAddress(narrowerRoutes);
+    NavigableMap<Prefix, List<Part>> routes = byAddress(narrowerRoutes);
     Map<Integer, List<ListedKey>> byLengths = new TreeMap<>();
     for (ListedKey key : wide.answer().keys()) {
       Target target = wide.targetOf(key);
       if (boundsItsOwnHosts(wide.query(), target.prefix())
-          && upperInside(target, narrower) + otherwiseInside(target) == 0
+          && upperInside(target, routes) + otherwiseInside(target) == 0
           && !mayBeMostlyOneHost(key, listedHosts)) {
         for (int longer : List.of(target.prefix().length(), target.prefix().length() + 1)) {
           byLengths.computeIfAbsent(longer, _ -> new ArrayList<>()).add(key);
         }
       }
     }
-    // A host's flood is listed as a prefix while it enters or leaves the window. So a key that is
-    // new in this window passes only with others that are.
+    // A flood on one of the range's longest prefixes is listed as a wider one while it enters or
+    // leaves the window. So a key passes with older keys only if it is one of those, and has held
+    // no such flood since.
     NavigableMap<Prefix, List<Part>> earlier =
         byAddress(
-            windowBefore.stream().filter(one -> !Listing.isHost(one.target().prefix())).toList());
+            windowBefore.stream()
+                .filter(one -> one.answer().epoch() < wide.answer().windowStartEpoch())
+                .flatMap(one -> partsOf(one).stream())
+                .toList());
+    NavigableMap<Prefix, List<Part>> narrowFloods =
+        byAddress(
+            windowBefore.stream()
+                .flatMap(one -> partsOf(one).stream())
+                .filter(one -> !boundsItsOwnHosts(wide.query(), one.target().prefix()))
+                .toList());
+    Predicate<Prefix> isOld =
+        prefix ->
+            continues(prefix, earlier) && strictlyInside(prefix, narrowFloods).findAny().isEmpty();
     for (List<ListedKey> keys : byLengths.values()) {
-      pool(keys).stream().filter(key -> continues(key.prefix(), earlier)).forEach(found::add);
+      pool(keys, listedHosts).stream().filter(key -> isOld.test(key.prefix())).forEach(found::add);
       found.addAll(
           pool(
-              keys.stream()
-                  .filter(key -> !continues(wide.targetOf(key).prefix(), earlier))
-                  .toList()));
+              keys.stream().filter(key -> !isOld.test(wide.targetOf(key).prefix())).toList(),
+              listedHosts));
     }
   }
 
@@ -245,14 +280,19 @@ final class SpreadFloods {
   /**
    * Adds the keys up towards ever wider prefixes, the longest first, and returns those that pass.
    */
-  private Set<Target> pool(List<ListedKey> keys) {
+  private Set<Target> pool(List<ListedKey> keys, List<Hosts> listedHosts) {
     Set<Target> passing = new HashSet<>();
     NavigableMap<Prefix, Pool> pools =
         new TreeMap<>(
             Comparator.comparingInt(Prefix::length).thenComparing(WIDEST_FIRST_BY_ADDRESS));
     for (ListedKey key : keys) {
       Target target = wide.targetOf(key);
-      pools.put(target.prefix(), new Pool(List.of(target), key.lower(), 1));
+      double ofHosts =
+          listedHosts.stream()
+              .mapToDouble(hosts -> upperInside(target, hosts.byAddress()))
+              .min()
+              .orElse(0);
+      pools.put(target.prefix(), new Pool(List.of(target), Math.max(0, key.lower() - ofHosts), 1));
     }
     while (!pools.isEmpty()) {
       Prefix prefix = pools.lastKey();

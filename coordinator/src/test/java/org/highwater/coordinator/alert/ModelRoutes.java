@@ -35,6 +35,7 @@ import org.highwater.state.machine.Replica;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.ChangeAlertRule;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RosterEntry;
@@ -80,6 +81,7 @@ final class ModelRoutes implements AutoCloseable {
   IntPredicate isOutage = epoch -> false;
   IntPredicate isMitigateDown = epoch -> false;
   IntPredicate isSessionDown = epoch -> false;
+  IntPredicate isDryRun = epoch -> false;
   IntPredicate changesLeader = epoch -> false;
 
   private final Replica replica;
@@ -125,13 +127,22 @@ final class ModelRoutes implements AutoCloseable {
     return saved;
   }
 
+  void remove(AlertRule rule) {
+    replica.request(Command.newBuilder().setRemoveAlertRule(rule.getNumber()));
+  }
+
+  void setPaused(AlertRule rule, boolean isPaused) {
+    replica.request(
+        Command.newBuilder()
+            .setChangeAlertRule(ChangeAlertRule.newBuilder().setRule(rule).setPaused(isPaused)));
+  }
+
   /** Removes its rules too, since no query of this model is ever past its last revision. */
   void cancel(PlannedQuery query) {
     queries.set(queries.indexOf(query), replica.cancel(query.number()));
     state.alerts().rules().stream()
         .filter(rule -> rule.getQuery() == query.number())
-        .forEach(
-            rule -> replica.request(Command.newBuilder().setRemoveAlertRule(rule.getNumber())));
+        .forEach(this::remove);
   }
 
   /** Spreads a rate evenly over a prefix, on at most 64 of its addresses. */
@@ -358,7 +369,9 @@ final class ModelRoutes implements AutoCloseable {
         continue;
       }
       RouteReport.Builder report = RouteReport.newBuilder().addRoutes(key);
-      if (objection.isEmpty()) {
+      if (objection.isEmpty() && isDryRun.test(now)) {
+        report.setState(RouteReport.State.DRY_RUN);
+      } else if (objection.isEmpty()) {
         assertThat(prefix(key).length() == 32 || alert.path("annotations").has("proved_epoch"))
             .isTrue();
         leases.put(rule.getNumber() + " " + key, new Lease(key, endMs));

@@ -267,6 +267,161 @@ class WideRoutesTest {
     assertOnlyTheCarpetIsDropped(0, 20);
   }
 
+  /** The second block's carpet is the one that no bound on a single block would explain. */
+  @ParameterizedTest
+  @CsvSource({"1, 4, false", "1, 1000, false", "12, 4, false", "1, 1000, true", "12, 4, true"})
+  void aNetworkIsNotDroppedBecauseTheRuleForItsBlocksWentAway(
+      int window, int endOfCarpets, boolean cancels) {
+    model.query("dst_ip", 10, window);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, window);
+    AlertRule rule = model.rule(blocks, 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, window), 1, LONG);
+    model.flood(CARPET, 200, 0, 0, endOfCarpets);
+    model.flood(BLOCK, 200, 0, 0, endOfCarpets);
+    model.flood("198.18.0.0/16", 160, 0, 10, EVER);
+    model.runThrough(6);
+    assertThat(model.routes()).containsExactlyInAnyOrder(prefix(CARPET), prefix(BLOCK));
+    if (cancels) {
+      model.cancel(blocks);
+    } else {
+      model.remove(rule);
+    }
+    model.runThrough(10 + window - 1);
+    assertThat(model.routes()).contains(prefix("198.18.0.0/16"));
+    model.runThrough(30);
+    assertThat(wideRoutes()).noneMatch(one -> one.prefix().equals(prefix("203.0.0.0/16")));
+  }
+
+  @Test
+  void aCarpetOnANetworkIsDroppedThoughItsBlocksQueryWasCancelledInAnEarlierOne() {
+    model.query("dst_ip", 10, 1);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, 1);
+    model.rule(blocks, 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(CARPET, 200, 0, 0, 8);
+    model.flood("203.0.0.0/16", 80, 0, 10, EVER);
+    model.runThrough(2);
+    model.cancel(blocks);
+    assertOnlyTheCarpetIsDropped(0, 9);
+    model.runThrough(10);
+    assertThat(model.routes()).contains(prefix("203.0.0.0/16"));
+  }
+
+  /** The block's flood is below its threshold, or listed and too small for a route of its own. */
+  @ParameterizedTest
+  @CsvSource({"200, 120, 0", "20, 28, 30"})
+  void aCarpetOnOneBlockSparesItsNetworkThoughTheBlockGetsNoRoute(
+      int threshold, int gbps, int restGbps) {
+    model.query("dst_ip", 10, 1);
+    model.rule(model.query("dst_ip/24", threshold, 1), 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(BLOCK, gbps, 0, 0, EVER);
+    model.flood("203.0.0.0/16", restGbps, 0, 0, EVER);
+    model.flood("198.18.0.0/16", 60 + 1.1 * threshold, 0, 0, EVER);
+    model.runThrough(0);
+    assertThat(model.routes()).containsExactly(prefix("198.18.0.0/16"));
+    model.runThrough(5);
+    assertThat(wideRoutes()).hasSize(1);
+  }
+
+  @Test
+  void aNetworkWaitsForTheLongerWindowOfItsBlocksIfTheirFilterLetsItThrough() {
+    model.query("dst_ip", 10, 1);
+    model.query("dst_ip WHERE dst_ip IN 203.0.0.0/8", 10, 6);
+    model.rule(model.query("dst_ip/24 WHERE dst_ip IN 203.0.0.0/8", 20, 6), 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(CARPET, 80, 0, 8, EVER);
+    model.flood("203.1.0.0/16", 80, 0, 8, EVER);
+    model.flood("198.18.0.0/16", 80, 0, 8, EVER);
+    model.runThrough(8);
+    assertThat(model.routes()).containsExactly(prefix("198.18.0.0/16"));
+    model.runThrough(13);
+    assertThat(model.routes())
+        .containsExactlyInAnyOrder(prefix("198.18.0.0/16"), prefix("203.1.0.0/16"), prefix(CARPET));
+  }
+
+  @Test
+  void aRouteGoesAHoldDownAfterItsLastProofThoughNoQueryForHostsIsLeftToRefuteIt() {
+    PlannedQuery hosts = model.query("dst_ip", 10, 1);
+    AlertRule blocks = model.rule(model.query("dst_ip/24", 20, 1), 1, 4);
+    model.flood(BLOCK, 80, 0, 0, 8);
+    model.flood(VICTIM, 40, 0, 0, EVER);
+    model.runThrough(2);
+    model.cancel(hosts);
+    model.runThrough(6);
+    assertThat(model.routes()).containsExactly(prefix(BLOCK));
+    model.runThrough(12);
+    assertThat(model.routes()).isEmpty();
+    assertThat(model.reasonFor(blocks, BLOCK)).contains("no query for single addresses");
+  }
+
+  @Test
+  void aDryRunKeepsNoProofForACarpetThatHasEnded() {
+    addPlainRules(1, 1);
+    model.isDryRun = epoch -> epoch < 20;
+    model.flood(BLOCK, 80, 0, 0, 3);
+    model.flood(VICTIM, 40, 0, 0, EVER);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    assertOnlyTheCarpetIsDropped(32, 40);
+  }
+
+  @Test
+  void aCarpetThatEndedInAnOutageGetsNoRouteThoughAHostKeepsItsBlockListed() {
+    addPlainRules(1, 1);
+    model.isOutage = epoch -> epoch >= 2 && epoch < 8;
+    model.flood(BLOCK, 80, 0, 2, 5);
+    model.flood(VICTIM, 40, 0, 0, EVER);
+    model.flood(CARPET, 80, 0, 2, EVER);
+    assertOnlyTheCarpetIsDropped(8, 12);
+  }
+
+  @Test
+  void aPausedRuleKeepsItsRoutesAndProvesNoKeyThatAlreadyFires() {
+    model.query("dst_ip", 10, 1);
+    AlertRule blocks = model.rule(model.query("dst_ip/24", 20, 1), 1, 2);
+    model.flood(CARPET, 80, 0, 0, EVER);
+    model.flood(VICTIM, 60, 0, 0, EVER);
+    model.flood(BLOCK, 80, 0, 3, EVER);
+    model.runThrough(1);
+    model.setPaused(blocks, true);
+    assertOnlyTheCarpetIsDropped(0, 20);
+    assertThat(model.routes()).containsExactly(prefix(CARPET));
+    assertThat(model.reasonFor(blocks, BLOCK)).contains("paused");
+    model.setPaused(blocks, false);
+    model.runThrough(21);
+    assertThat(model.routes()).containsExactlyInAnyOrder(prefix(CARPET), prefix(BLOCK));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 6})
+  void aHostsFloodThatLeavesTheWindowOfARangeToBlocksDoesNotPassWithTheCarpetBesideIt(int epochs) {
+    model.epsilon = 0.005;
+    model.query("dst_ip", 20, 3);
+    model.rule(model.query("dst_ip/16..24", 20, 3), 1, LONG);
+    model.flood("10.2.0.0/22", 50, 0, 0, EVER);
+    model.flood("10.2.4.0/23", 25, 0, 0, EVER);
+    model.flood("10.2.7.0/24", 7.5, 0, 0, EVER);
+    model.flood("10.2.6.9", 45, 0, 8, 8 + epochs);
+    model.runThrough(2);
+    assertThat(model.routes()).contains(prefix("10.2.0.0/23"), prefix("10.2.2.0/23"));
+    int before = wideRoutes().size();
+    model.runThrough(20);
+    assertThat(wideRoutes().stream().skip(before))
+        .noneMatch(one -> one.prefix().covers(prefix("10.2.6.9")));
+  }
+
+  @Test
+  void aFewListedHostsDoNotPassTogetherAsARangesNeighbours() {
+    model.query("dst_ip", 5, 1);
+    model.rule(model.query("dst_ip/16..24", 20, 1), 1, LONG);
+    for (int block : List.of(1, 40, 100, 129, 170, 230)) {
+      model.flood("203.0." + block + ".9", 8, 0, 0, EVER);
+    }
+    model.flood("198.18.0.0/20", 200, 0, 0, EVER);
+    model.runThrough(0);
+    assertThat(model.routes()).hasSize(8).allMatch(prefix("198.18.0.0/20")::covers);
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 50", "12, 50", "12, 110"})
   void aHostsFloodThatEntersAndLeavesARangesWindowDoesNotPassWithTheCarpetBesideIt(

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.alert.WebhookClient;
+import org.highwater.coordinator.incident.IncidentRecorder;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Threshold;
@@ -28,6 +29,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.Samples;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
@@ -50,6 +52,7 @@ class RuleChangesTest extends TwoNodes {
   private final BlockingQueue<JsonNode> heard = new LinkedBlockingQueue<>();
   private final AtomicLong clock = new AtomicLong();
   private volatile String routeState = "announced";
+  private volatile boolean isDown;
   private HttpServer destination;
   private long first;
 
@@ -69,6 +72,11 @@ class RuleChangesTest extends TwoNodes {
   }
 
   private void reply(HttpExchange exchange) throws IOException {
+    if (isDown) {
+      exchange.sendResponseHeaders(503, -1);
+      exchange.close();
+      return;
+    }
     ObjectNode outcomes = Node.JSON.createObjectNode();
     for (JsonNode alert : Node.JSON.readTree(exchange.getRequestBody())) {
       outcomes.putObject(alert.at("/annotations/incident").asText()).put("state", routeState);
@@ -199,6 +207,70 @@ class RuleChangesTest extends TwoNodes {
       assertThat(heard.take().at("/labels/key").asText()).isEqualTo("203.0.113.200");
       assertThat(heard).isEmpty();
     }
+  }
+
+  @Test
+  void thePauseOfARuleForPrefixesLastsUntilTheEditOfItsQueryForHostsHolds() {
+    submit(HOSTS.replace("dst_ip", "dst_ip/24"));
+    String rule = "\"query\": \"q-2\", \"destination\": \"bgp\"";
+    post(rule);
+    post(rule + ", \"replaces\": \"a-1\", \"paused\": true");
+    passEpochs(5);
+    long edited = raiseThreshold();
+    post(rule + ", \"replaces\": \"a-1\", \"paused\": false");
+    assertThat(a.backend.state().alerts().rules().getFirst().getRaisesFromEpoch())
+        .isEqualTo(edited);
+  }
+
+  @Test
+  void theWithdrawalOfAnUndeliveredAlertOutlastsANewLeadersFirstSave() throws Exception {
+    addRule("");
+    isDown = true;
+    publish(1, 0, VICTIM);
+    try (Alerter leader = lead()) {
+      await(() -> a.backend.state().alerts().firingCount() == 1);
+    }
+    String incident = a.get("/v1/mitigations").json().findValuesAsText("id").getFirst();
+    assertThat(
+            a.send(Node.ADMIN, "POST", "/v1/mitigations/" + incident + "/withdraw", null).status())
+        .isLessThan(300);
+
+    // Its first request has yet to fail, so it has read nothing ahead.
+    AlertRule rule = a.backend.state().alerts().rules().getFirst();
+    AlertsDelivered.Builder unread =
+        AlertsDelivered.newBuilder()
+            .addProgress(a.backend.state().alerts().progressOf(rule).toBuilder().clearPresent());
+    a.log()
+        .append(
+            Command.newBuilder().setAlertsDelivered(unread).build().toByteArray(), Duration.ZERO)
+        .join();
+
+    isDown = false;
+    try (Alerter leader = lead()) {
+      assertThat(heard.take().at("/annotations/decision").asText()).isEqualTo("withdrawn");
+    }
+  }
+
+  @Test
+  void anAttackThatEndedInABacklogGetsAnIncidentThoughItsDestinationIsDown()
+      throws InterruptedException {
+    setDestination("bgp", "alertmanager");
+    addRule(", \"hold_down_epochs\": 2");
+    isDown = true;
+    passEpochs(6);
+    clock.set(Epochs.closeMs(first + 4));
+    publish(1, 0, VICTIM);
+    for (int epoch = 1; epoch <= 4; epoch++) {
+      publish(1, epoch);
+    }
+    ClusterState state = a.backend.state();
+    try (Alerter leader = lead();
+        IncidentRecorder recorder =
+            IncidentRecorder.start(
+                "a", state, a.backend.log(), fleet, a.backend.admission(), leader)) {
+      await(() -> a.get("/v1/incidents").json().toString().contains(VICTIM));
+    }
+    assertThat(heard).isEmpty();
   }
 
   @Test

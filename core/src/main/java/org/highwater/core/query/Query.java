@@ -55,6 +55,18 @@ public record Query(
     return windowEpochs > 1;
   }
 
+  /** Whether its keys have a destination's address or prefix. */
+  public boolean listsDestinations() {
+    return key.stream().anyMatch(part -> part.field() == Field.DST_IP && !part.isLabel());
+  }
+
+  /** Whether one of its keys can have a destination that is wider than a host. */
+  public boolean listsDestinationPrefixes() {
+    return key.stream()
+        .filter(part -> part.field() == Field.DST_IP && !part.isLabel())
+        .anyMatch(part -> part.shortest(false) < 32 || part.shortest(true) < 128);
+  }
+
   /** Whether its key is a range of prefixes, which is then the key's only part. */
   public boolean isRange() {
     return !key.isEmpty() && key.getFirst().isRange();

@@ -2,6 +2,7 @@ package org.highwater.state.alert;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -81,18 +82,37 @@ public final class RouteRules {
     return settledEpoch(rule);
   }
 
+  /**
+   * The first epoch after a pause. A prefix's route rests on its owner's other queries for
+   * destinations too, so those must have begun and settled as well.
+   */
+  public long resumedEpoch(AlertRule rule, Collection<StoredQuery> all) {
+    boolean isWide = find(rule).filter(one -> one.query().listsDestinationPrefixes()).isPresent();
+    return all.stream()
+        .filter(other -> isWide && other.number() != rule.getQuery() && other.isStanding())
+        .filter(other -> other.owner().equals(rule.getOwner()))
+        .map(StoredQuery::newest)
+        .filter(newest -> newest.query().listsDestinations())
+        .mapToLong(newest -> withItsLists(newest.query(), newest.planned().firstEpoch()))
+        .reduce(settledEpoch(rule), Math::max);
+  }
+
   /** The first epoch in which the newest versions of the rule's query and lists all hold. */
-  public long settledEpoch(AlertRule rule) {
+  private long settledEpoch(AlertRule rule) {
     QueryVersion newest = queries.apply(rule.getQuery()).map(StoredQuery::newest).orElse(null);
     if (newest == null) {
       return 0;
     }
     // A first version's first epoch may yet be brought forward, and no answer comes before it.
     long edited = newest.planned().queryVersion() == 1 ? 0 : newest.planned().firstEpoch();
-    return newest.query().listNames().stream()
+    return withItsLists(newest.query(), edited);
+  }
+
+  private long withItsLists(Query query, long epoch) {
+    return query.listNames().stream()
         .flatMap(name -> lists.apply(name).stream())
         .mapToLong(list -> list.version().firstEpoch())
-        .reduce(edited, Math::max);
+        .reduce(epoch, Math::max);
   }
 
   /**

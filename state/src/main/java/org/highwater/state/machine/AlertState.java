@@ -34,6 +34,7 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.ChangeAlertRule;
 import org.highwater.state.message.FormerWebhook;
+import org.highwater.state.message.OpenEpoch;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.message.Role;
@@ -122,6 +123,29 @@ public final class AlertState {
     return progress.hasPresent()
         ? progress.getPresent().getTracksList()
         : progress.getTracksList().stream().filter(AlertTrack::getFiring).toList();
+  }
+
+  /** The first epoch of which the rule has read no answer, or 0 if that is unknown. */
+  public static long firstUnreadIn(AlertProgress progress) {
+    if (progress.hasPresent()) {
+      return progress.getPresent().getUnreadEpoch();
+    }
+    long epoch = progress.getNextEpoch();
+    for (OpenEpoch open : progress.getOpenEpochsList()) {
+      epoch += open.getEpoch() == epoch ? 1 : 0;
+    }
+    return epoch;
+  }
+
+  /**
+   * What is known to be firing never goes back. A new leader begins where delivery is stuck, so its
+   * news says nothing of the alerts that the last one had read ahead to, until it has read as far.
+   */
+  public static AlertProgress keepingPresentOf(AlertProgress saved, AlertProgress news) {
+    long position = Math.max(news.getPosition(), news.getPresent().getPosition());
+    return position < saved.getPresent().getPosition() && !news.getFinished()
+        ? news.toBuilder().setPresent(saved.getPresent()).build()
+        : news;
   }
 
   public Optional<AlertDestination> destination(String name) {
@@ -638,7 +662,7 @@ public final class AlertState {
       if (!raised.isEmpty() && !sendsLeasesTo(rule.getDestination())) {
         changes.append(rule, raised);
       }
-      progress.put(news.getRule(), news);
+      progress.put(news.getRule(), keepingPresentOf(progressOf(rule), news));
       noteSent(rule, List.of());
       decisions.computeIfPresent(
           rule.getNumber(),

@@ -583,7 +583,10 @@ final class RequestApplier {
     return parts.alerts.change(
         command.getChangeAlertRule(),
         token,
-        rule -> Math.max(parts.answers.highestEpoch() + 1, routeRules().settledEpoch(rule)));
+        rule ->
+            Math.max(
+                parts.answers.highestEpoch() + 1,
+                routeRules().resumedEpoch(rule, parts.queries.all())));
   }
 
   private Outcome putList(Command command, Token token) {
