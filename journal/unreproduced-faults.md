@@ -13,7 +13,6 @@ A model that had not written the code read the docs and journal of `43ab4b1a`, a
 | K-214 | other | With thresholds by label, large customers crowd out a small one's early notice (P129) | docs/early-notices.md; journal/early-notices.md |
 | K-215 | other | Under faults, 8 of 20 floods had no alert by their end, in a run that "passed" | journal/runs/promises-on-the-new-paths.md, `notices` |
 | K-216 | other | After all coordinators are killed, an early alert is sent again with a start 5 s later; the recorder was loosened and no longer sees it | the same, finding 4 and change 1 |
-| K-219 | other | A degraded sum's bound can be 400 times too wide. Untraced | journal/prompt-seals.md |
 | K-220 | other | A full link sends 278 to 410 kB where 190 are reserved, and one epoch in six needs 4,000 more counters. Both untraced | journal/the-mix-on-full-links.md |
 | K-221 | other | With 20,000 switches, answers are degraded because local thresholds dropped too much. Untraced | journal/twenty-thousand-switches.md |
 | K-223 | test | `send-buffer` fails its own premise, so P42 is untested; 15 kinds of run, among them `mitigation` and all with five coordinators, gave no verdict on the new code | journal/runs/promises-on-the-new-paths.md |

@@ -21,7 +21,7 @@ Pricing the edit at the former limit was the other option. It needs no saved sta
 
 ## Test
 
-`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced`, and `aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced`, which was marked. That one had failed for another reason too: its edit was never delivered, and so never took effect.
+`DepartedLabelsTest.aNewWindowIsCountedAtTheLimitAtWhichItWasPriced`, and `aWindowThatIsEditedToUseAColumnIsCountedAtTheLimitAtWhichItWasPriced`, which was marked. That one had failed for another reason too: its edit was never delivered, and so never took effect. The tester's script passes for an edit, with its control.
 
 ## Cost
 

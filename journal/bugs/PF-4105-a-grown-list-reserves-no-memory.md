@@ -19,7 +19,7 @@ A raised envelope had the same fault, by reading: it saved only a switch's count
 
 ## Test
 
-`OverbookingTest.aListThatGainsLabelsReservesTheMemoryThatANewWindowWouldGet` and `DepartedLabelsTest.aWindowIsGuaranteedTheMemoryThatItsListsNewVersionWasPricedAt`. Neither compiles without the fix, so the tester's script is the evidence of the failure.
+`OverbookingTest.aListThatGainsLabelsReservesTheMemoryThatANewWindowWouldGet` and `DepartedLabelsTest.aWindowIsGuaranteedTheMemoryThatItsListsNewVersionWasPricedAt`. Neither compiles without the fix, so the tester's script is the evidence of the failure. That script now passes, with its control.
 
 ## Cost
 

@@ -820,6 +820,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3039](K-3039-ranges-admitted-while-idle.md). Ranges that an idle network admitted were degraded
 - [K-3040](K-3040-a-short-flood-on-a-low-threshold.md). A sum that gives way first might still be inside its envelope
 - [K-3046](K-3046-three-old-leads.md). A query without a window was refused for the windows' memory
+- [K-219](K-219-a-very-wide-degraded-bound.md). A degraded sum's bound was 400 times too wide
 - [Q-1404](Q-1404-an-unnoticed-flood-is-not-waited-for.md). A request just after the close can miss a flood that no switch noticed
 - [Q-1405](Q-1405-statistics-that-had-come-were-not-used.md). A request did not use statistics that had already come
 - [Q-1701](Q-1701-offer-at-the-edge-of-the-links.md). An offered threshold was refused a moment later

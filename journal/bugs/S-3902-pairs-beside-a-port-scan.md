@@ -40,3 +40,5 @@ A new distinct count hashes all its matching rows once, up to 131,072. The whole
 ## Test
 
 Two tests of `MixedTrafficTest` were marked, and pass. `SteadyMixturesTest` admits random queries on random mixtures. On 40 mixtures, 60 of 4,126 envelopes were too low before, and 3 of about 3,950 are now.
+
+Both of the tester's scripts pass on real processes, with their controls, at a load of 45 to 60. Beside the scan 35 of 60 queries are admitted, and 9 without it; beside the busy hosts 18 of 18, and 11. Such an envelope covers the traffic, but has less headroom than twice, until it grows.
