@@ -4,6 +4,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 
 ## Access and certificates
 
+- [K-3022](K-3022-many-revocations-stalled-a-restore.md). A restore with very many revocations stalled the cluster
+- [K-3026](K-3026-an-endless-body-after-a-401.md). An endless body after a 401 (not reproduced)
 - [K-3023](K-3023-switches-trusted-a-replaced-machine.md). Switches went on trusting a replaced machine's certificate
 - [K-3025](K-3025-secrets-were-saved-as-given.md). Destinations' secrets were unencrypted on the coordinators' disks
 - [K-3005](K-3005-a-forced-start-revived-certificates.md). A forced start, or a restore through the API, revived revoked certificates

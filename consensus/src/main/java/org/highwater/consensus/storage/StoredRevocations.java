@@ -24,7 +24,11 @@ import org.slf4j.LoggerFactory;
 public final class StoredRevocations {
   private static final Logger LOG = LoggerFactory.getLogger(StoredRevocations.class);
 
+  /** Each takes about a millisecond, and the caller may be a thread that sends heartbeats. */
+  private static final int CHECKED_AT_ONCE = 32;
+
   private final Path file;
+  private final Object checking = new Object();
   private final Object saving = new Object();
   private final Supplier<List<Revocation>> applied;
   private final Consumer<Set<BigInteger>> onChange;
@@ -64,15 +68,29 @@ public final class StoredRevocations {
     onChange.accept(known.serials());
   }
 
-  /** Includes those that the state has gained since the last call. */
+  /**
+   * Includes those that the state has gained since the last call. If they are many, as after a
+   * restore, they follow when their signatures have been checked. The state refuses them meanwhile.
+   */
   @SuppressWarnings("ReferenceEquality") // It is called at every step, and the list may be long.
   public Revocations all() {
     List<Revocation> inState = applied.get();
     if (inState != checked) {
-      known.learn(inState);
+      if (inState.stream().filter(one -> !known.hasSigned(one.serial())).count()
+          <= CHECKED_AT_ONCE) {
+        known.learn(inState);
+      } else {
+        Thread.ofPlatform().name("revocations").daemon().start(() -> checkAll(inState));
+      }
       checked = inState;
     }
     return known;
+  }
+
+  private void checkAll(List<Revocation> many) {
+    synchronized (checking) {
+      known.learn(many);
+    }
   }
 
   /** Writes the file if it is out of date. */

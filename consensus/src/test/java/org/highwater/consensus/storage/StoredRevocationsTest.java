@@ -8,12 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
 import org.highwater.wire.tls.RevocationSignatures;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class StoredRevocationsTest {
@@ -60,6 +64,33 @@ class StoredRevocationsTest {
 
     assertThat(stored.all().signed().list()).containsExactly(genuine);
     assertThat(read()).containsExactly(BigInteger.TEN);
+  }
+
+  @Test
+  @Timeout(60)
+  void aRestoresManySignaturesAreCheckedWithoutHoldingUpTheCaller() {
+    List<Revocation> many =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> new Revocation(BigInteger.valueOf(i), "signed"))
+            .toList();
+    Thread caller = Thread.currentThread();
+    AtomicInteger checkedByCaller = new AtomicInteger();
+    CompletableFuture<Set<BigInteger>> learned = new CompletableFuture<>();
+    StoredRevocations stored =
+        new StoredRevocations(
+            directory,
+            any -> checkedByCaller.addAndGet(Thread.currentThread().equals(caller) ? 1 : 0) >= 0,
+            () -> many,
+            all -> {
+              if (!all.isEmpty()) {
+                learned.complete(all);
+              }
+            });
+
+    stored.all();
+
+    assertThat(learned.join()).hasSameSizeAs(many);
+    assertThat(checkedByCaller).hasValue(0);
   }
 
   private StoredRevocations open(List<Revocation> inState) {

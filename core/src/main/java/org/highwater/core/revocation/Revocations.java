@@ -57,7 +57,7 @@ public final class Revocations {
     return news.size() - genuine.size();
   }
 
-  private boolean hasSigned(BigInteger serial) {
+  public boolean hasSigned(BigInteger serial) {
     Revocation known = bySerial.get(serial);
     return known != null && known.isSigned();
   }
