@@ -869,7 +869,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-3705](L-3705-slow-voters-drop-reports.md). While most voters' clocks were over 30 s slow, every report was acknowledged and dropped
 - [L-3706](L-3706-suspended-voters-drop-reports.md). After a suspension, coordinators acknowledged reports and dropped them
 - [L-3702](L-3702-outage-outlasts-the-retention.md). An outage that was longer than the retention lost waiting reports
-- [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s (open beyond 90 s)
+- [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s (open beyond ten minutes, or 90 s with a series)
 - [PF-4101](PF-4101-dead-switch-beside-a-dead-coordinator.md). A switch that died while a coordinator was down stopped every series for ten minutes
 - [V-3001](V-3001-backlog-at-full-size.md). At full size, a backlog is worked off too slowly, and can lose reports (open)
 - [V-3003](V-3003-revisions-degraded-by-dropped-reports.md). Coordinators drop reports that a revision needs (open)
@@ -884,7 +884,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-4403](R-4403-restarted-duplicates-are-counted.md). Two processes of one switch restarted in an outage, and one's half of the traffic counted as the whole
 - [R-4404](R-4404-an-old-leader-finishes-owed-epochs.md). In a rolling upgrade, an old leader finishes the epochs that a switch owes to an upgraded home
 - [K-3031](K-3031-a-slow-merge-moves-the-cutoff.md). After a slow large merge, the cutoff came early for a minute
-- [V-5201](V-5201-a-query-begun-after-a-power-cut.md). A query that began just after all coordinators restarted lacked connected switches for good (open)
+- [V-5201](V-5201-a-query-begun-after-a-power-cut.md). A query that began just after all coordinators restarted lacked connected switches for good
 - [V-3006](V-3006-one-slow-machine-delays-every-answer.md). One slow machine added about 700 ms to every wait
 - [S-4901](S-4901-a-slow-participant-holds-up-the-merge.md). A participant with slow workers cost a first answer most of its switches
 - [S-4902](S-4902-a-return-restarts-a-resend.md). A switch that moved back to its home sent a late epoch again from its start

@@ -19,7 +19,8 @@ import org.highwater.wire.message.PeerHeartbeat;
  * How much of the plan has reached the whole fleet. Each home tells the least that its switches
  * have confirmed, and a version is delivered once such homes cover every switch that lately had
  * one. A switch that is away or does not confirm is waited for only so long. That time stands still
- * in an outage of the coordinators, which is no fault of the switch.
+ * in an outage of the coordinators, which is no fault of the switch, and none runs out while
+ * switches keep coming back from one.
  */
 public final class PlanDelivery {
   /** Long enough for a switch to change homes, and shorter than a client's first attempt. */
@@ -68,6 +69,13 @@ public final class PlanDelivery {
   /** Counts only the time in which this node runs, and has a majority. */
   private long servedMs;
 
+  /** Those that have been heard since the last outage, until they stop coming. */
+  private final BitSet returned = new BitSet();
+
+  private boolean isReturning;
+  private int returnedCount;
+  private long lastReturnMs = Long.MIN_VALUE / 2;
+
   private volatile Delivery delivered = Delivery.NONE;
 
   /** Safe for any thread. */
@@ -108,6 +116,7 @@ public final class PlanDelivery {
       seen.add(new Seen(new BitSet(), servedMs));
     }
     seen.getLast().switches().or(switches);
+    returned.or(switches);
   }
 
   /**
@@ -118,12 +127,14 @@ public final class PlanDelivery {
     boolean steady = sinceOutageMs >= RECONNECT_MS;
     long passedMs = hasMajority ? Math.min(nowMs - tickedMs, TimeBudget.PAUSE_TOLERANCE_MS) : 0;
     servedMs += steady ? passedMs : (passedMs * PATIENCE_MS + RECONNECT_MS / 2) / RECONNECT_MS;
-    knowsWhoIsThere |= (hasMajority && steady) || servedMs >= PATIENCE_MS;
     tickedMs = nowMs;
-    plans.advanceTo(servedMs, delivered.planVersion());
-    lists.advanceTo(servedMs, delivered.listsVersion());
-    while (seen.size() > 1 && servedMs - seen.element().fromMs() > PATIENCE_MS) {
-      seen.remove();
+    if (!areSwitchesReturning(nowMs, sinceOutageMs)) {
+      knowsWhoIsThere |= (hasMajority && steady) || servedMs >= PATIENCE_MS;
+      plans.advanceTo(servedMs, delivered.planVersion());
+      lists.advanceTo(servedMs, delivered.listsVersion());
+      while (seen.size() > 1 && servedMs - seen.element().fromMs() > PATIENCE_MS) {
+        seen.remove();
+      }
     }
     if (!isWhole(delivered)) {
       BitSet awaited = knowsWhoIsThere ? new BitSet() : catalog.enrolled().toBitSet();
@@ -134,6 +145,24 @@ public final class PlanDelivery {
               Math.max(plans.version, confirmedBy(awaited, Delivery::planVersion)),
               Math.max(lists.version, confirmedBy(awaited, Delivery::listsVersion)));
     }
+  }
+
+  /** A large fleet takes far longer than {@link #RECONNECT_MS} to return to cold coordinators. */
+  private boolean areSwitchesReturning(long nowMs, long sinceOutageMs) {
+    if (sinceOutageMs < TimeBudget.PAUSE_TOLERANCE_MS) {
+      isReturning = true;
+      returned.clear();
+      returnedCount = 0;
+    }
+    if (isReturning && returned.cardinality() > returnedCount) {
+      returnedCount = returned.cardinality();
+      lastReturnMs = nowMs;
+    }
+    boolean hasOneJustCome = nowMs - lastReturnMs < TimeBudget.SILENCE_MS;
+    isReturning &= hasOneJustCome || sinceOutageMs < RECONNECT_MS;
+    return isReturning
+        && hasOneJustCome
+        && sinceOutageMs >= RECONNECT_MS - TimeBudget.PAUSE_TOLERANCE_MS;
   }
 
   private long confirmedBy(BitSet switches, ToLongFunction<Delivery> part) {

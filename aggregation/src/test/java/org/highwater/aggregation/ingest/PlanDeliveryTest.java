@@ -69,6 +69,20 @@ class PlanDeliveryTest {
   }
 
   @Test
+  void afterAnOutageAQueryWaitsForAsLongAsSwitchesKeepComingBack() {
+    Plan plan = new Plan(2, 1, 0, 0, 40, List.of());
+    delivery.setCatalog(new Catalog(plan, DeviceSet.parse("0-39"), List.of(), Set.of()));
+    deliveredAfter(4_000, false);
+
+    for (int last = 4; last < 39; last++) {
+      hear("b", "2-" + last, 2);
+      assertThat(deliveredAfter(400, true)).isLessThan(2);
+    }
+
+    assertThat(deliveredAfter(500, true)).as("one never comes").isEqualTo(2);
+  }
+
+  @Test
   void aSwitchThatLetItsTimePassHoldsUpNoLaterVersion() {
     assertThat(delivery.least(new Delivery(2, 2), 1, 1)).isEqualTo(new Delivery(1, 1));
     deliveredAfter(1_500, true);
