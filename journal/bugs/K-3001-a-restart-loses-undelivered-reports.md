@@ -1,6 +1,6 @@
 # K-3001. A switch's restart lost the reports that it had not delivered
 
-**Fixed for the end of a process, and for a loss of power from 5 s after a close. Open for a state directory that cannot be written.** A model that read the docs' limits against the promises listed it.
+**Fixed for the end of a process, and for a loss of power from 5 s into a fault. Open for a state directory that cannot be written.** A model that read the docs' limits against the promises listed it.
 
 ## How it showed
 
@@ -35,7 +35,7 @@ Every frame is written once more, with an open and a close, and a file is made a
 
 ## What is left
 
-- A report is synced once it is in no answer a whole epoch after its close, which costs a switch two syncs an epoch during a fault, and a healthy one none. A loss of power still loses the last one or two reports. `ReportHandoverTest` counts the syncs, and no real power was cut. A full, frozen or read-only state directory keeps nothing, which a marked test in `ReportHandoverTest` shows.
+- A report is synced when it is sealed if the one before it is still in no answer, and so is that one. That costs a switch two syncs an epoch during a fault, and a healthy one none. At first each report waited 5 to 10 s for its sync. Now a loss of power loses only a fault's first report, within 5 s of it. `ReportHandoverTest` counts the syncs, and no real power was cut. A full, frozen or read-only state directory keeps nothing, which a marked test in `ReportHandoverTest` shows.
 - The epoch that was being measured is lost, as are a collector's flows that were not yet in a sealed report.
 - Two runs of one certificate share a quota for decoding. So where a coordinator holds part of a report that is near the switch's limit, the inherited copy may be refused, and the switch is then `missing` as before. That was only reasoned.
 - Reports are not handed on across a forced start, whose plan may differ.

@@ -266,7 +266,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     uplink.enqueue(frameEpoch, frame, sealed);
     if (handover != null) {
-      handover.keep(frameEpoch, incarnation, frame);
+      handover.keep(frameEpoch, incarnation, frame, sealed);
     }
   }
 

@@ -196,7 +196,7 @@ public final class ReportHandover {
   }
 
   /** Copies a frame of this process that has just entered the send buffer. */
-  public void keep(long epoch, long incarnation, byte[] frame) {
+  public void keep(long epoch, long incarnation, byte[] frame, boolean sealed) {
     String cluster = outlet.cluster();
     if (cluster.isEmpty() || epoch <= lastDoubtfulEpoch || outlet.hasRival()) {
       return;
@@ -208,7 +208,6 @@ public final class ReportHandover {
     Name name = new Name(epoch, incarnation);
     if (!buffered.contains(name)) {
       deleteBuffered(each -> !outlet.holds(each.epoch()));
-      syncUndelivered(epoch);
       buffered.add(name);
     }
     unwrittenBytes.addAndGet(frame.length);
@@ -223,22 +222,25 @@ public final class ReportHandover {
           }
           folder.append(name, cluster, frame);
         });
+    if (sealed && outlet.isUnanswered(epoch - 1)) {
+      syncUndelivered(epoch);
+    }
   }
 
   /**
-   * A report that is in no answer a whole epoch after its close is waiting out some fault, so it
-   * must outlast a loss of power too. A healthy switch syncs nothing.
+   * A report that is in no answer when the next is sealed is waiting out some fault, and so will
+   * that next one. Both must outlast a loss of power too. A healthy switch syncs nothing.
    */
-  private void syncUndelivered(long openEpoch) {
+  private void syncUndelivered(long sealedEpoch) {
     for (Name name : buffered) {
       if (name.epoch() > syncedEpoch
-          && name.epoch() < openEpoch - 1
+          && name.epoch() <= sealedEpoch
           && outlet.isUnanswered(name.epoch())) {
         events.count("reports_synced");
         onDisk(() -> folder.sync(name));
       }
     }
-    syncedEpoch = openEpoch - 2;
+    syncedEpoch = sealedEpoch;
   }
 
   /** Moves inherited frames into the send buffer, and says whether it should be called soon. */

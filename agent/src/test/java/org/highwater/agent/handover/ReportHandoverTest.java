@@ -56,7 +56,7 @@ class ReportHandoverTest {
           new FrameBuilder(
               (frameEpoch, frame, isLast) -> {
                 enqueue(frameEpoch, frame, isLast);
-                handover.keep(frameEpoch, incarnation, frame);
+                handover.keep(frameEpoch, incarnation, frame, isLast);
               });
       frames.open(epoch);
       BlockBuilder block = new BlockBuilder();
@@ -189,12 +189,13 @@ class ReportHandoverTest {
   }
 
   @Test
-  void onlyAReportThatIsInNoAnswerAnEpochAfterItsCloseIsSyncedAndOnlyOnce() {
+  void onceAReportIsInNoAnswerAtTheNextSealEachIsSyncedAsItIsMadeAndOnlyOnce() {
     Run run = new Run(1, 9);
     run.lastAnswered = 11;
-    assertThat(run.measure(10, 11, 12, 13).events.snapshot()).doesNotContainKey("reports_synced");
+    assertThat(run.measure(10, 11, 12).events.snapshot()).doesNotContainKey("reports_synced");
 
-    assertThat(run.measure(14, 15).end().events.snapshot()).containsEntry("reports_synced", 2L);
+    assertThat(run.measure(13).events.snapshot()).containsEntry("reports_synced", 2L);
+    assertThat(run.measure(14, 15).end().events.snapshot()).containsEntry("reports_synced", 4L);
   }
 
   @Test
@@ -275,7 +276,7 @@ class ReportHandoverTest {
 
     run.begin(10);
     for (int frame = 0; frame < 100; frame++) {
-      run.handover.keep(10, 1, new byte[50_000]);
+      run.handover.keep(10, 1, new byte[50_000], false);
     }
 
     assertThat(waiting).hasSizeLessThan(30);
