@@ -20,7 +20,7 @@ The log has two watermarks. An epoch is *settled* at the very moment at which it
 
 A dead switch must not cost a living one its room. So an epoch that is settled and that nobody is sending is worth least of all, and `Backfill` drops it as soon as the report files have used half of their room or the pool is crowded. If its switch does return, it is pulled from all switches like any other.
 
-A restart renews the claims, so the leader also keeps the two watermarks within 120 epochs of each other. Before the upgrade is finished they are one.
+A restart renews the claims, so the leader also keeps the two watermarks within 120 epochs of each other. Before the upgrade is finished they are one. If no finished epoch has an answer yet, a restarted leader cannot tell which switches have ever run, and waits only the 90 s.
 
 | option, only reasoned | why not |
 | --- | --- |
@@ -33,7 +33,7 @@ A restart renews the claims, so the leader also keeps the two watermarks within 
 
 `UnhealthyFleetTest.aSwitchLosesNothingInACutOfFiveMinutes` was marked, and passes, as does a cut of 570 s beside a dead switch with a small pool. `OutagesTest.aLongCutDelaysNoSeriesAndCostsOtherQueriesNothing` has both kinds of query, and `RetentionTest` the log's rule. `aSwitchLosesNothingInACutOfElevenMinutes` is marked.
 
-Three tests of `OutagesTest` held a dead switch's epochs to be *finished* within 107 to 110 s. They now hold them to be *settled* within the same times, and `aDeadSwitchKeepsNoEpochOpenBeyondTenMinutes` holds the new end to 8 s.
+Three tests of `OutagesTest` held a dead switch's epochs to be *finished* within 107 to 110 s. They now hold them to be *settled* within the same times, and `aDeadSwitchKeepsNoEpochOpenBeyondTenMinutes` holds the new end to 8 s. Three more need a silent switch's epochs to be finished before it returns, so that old measurements or a removed list have left the plan. Each now has a cut of over ten minutes beside its old one.
 
 ## Cost
 

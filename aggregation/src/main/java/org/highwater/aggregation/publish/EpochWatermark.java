@@ -15,6 +15,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which epochs still take reports, and which switches each one's answers have. It drops an epoch
@@ -217,9 +218,9 @@ public final class EpochWatermark {
 
   /**
    * A new set of the enrolled switches that are in neither one query's answer of the last finished
-   * epoch nor any of the next. It is empty if no answer tells. Reads the disk.
+   * epoch nor any of the next. It is null if no answer tells. Reads the disk.
    */
-  public BitSet absentAtTheWindowsStart(Catalog catalog) {
+  public @Nullable BitSet absentAtTheWindowsStart(Catalog catalog) {
     long finished = log.finalizedBelowEpoch() - 1;
     BitSet absent = null;
     for (PlannedQuery query : catalog.plan().activeIn(finished)) {
@@ -235,7 +236,7 @@ public final class EpochWatermark {
         return absent;
       }
     }
-    return new BitSet();
+    return null;
   }
 
   /** False for a closed epoch that its switches may forget, as when no query wanted it. */

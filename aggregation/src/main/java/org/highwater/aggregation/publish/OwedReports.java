@@ -13,6 +13,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.Debts;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which reports each switch still owes. No other class judges that. Each switch tells its
@@ -63,6 +64,9 @@ public final class OwedReports {
      */
     boolean wasInTime;
 
+    /** False if nothing shows that its switches have ever reported. */
+    boolean isKnown = true;
+
     /** Whether its home has spoken since. */
     boolean isSuperseded;
 
@@ -78,7 +82,7 @@ public final class OwedReports {
     }
 
     boolean isOver() {
-      return wasAbsent ? isOverdue() : silenceMs > Epochs.LONGEST_CLAIM_MS;
+      return isKnown && !wasAbsent ? silenceMs > Epochs.LONGEST_CLAIM_MS : isOverdue();
     }
 
     boolean isHeard() {
@@ -97,15 +101,17 @@ public final class OwedReports {
    * every unfinished epoch.
    *
    * @param absent those that had left before the first of these, and so with no coordinator that is
-   *     out of reach now
+   *     out of reach now; null if no answer tells
    * @param mayOwe false if no query has wanted a report yet
    */
-  public void presume(BitSet enrolled, BitSet absent, long currentEpoch, boolean mayOwe) {
+  public void presume(BitSet enrolled, @Nullable BitSet absent, long currentEpoch, boolean mayOwe) {
     BitSet present = (BitSet) enrolled.clone();
-    present.andNot(absent);
-    for (BitSet switches : List.of(present, absent)) {
+    BitSet left = absent == null ? new BitSet() : absent;
+    present.andNot(left);
+    for (BitSet switches : List.of(present, left)) {
       Debt debt = new Debt("", switches, mayOwe ? currentEpoch : Long.MIN_VALUE, Long.MIN_VALUE);
       debt.isSuperseded = true;
+      debt.isKnown = absent != null;
       debts.add(debt);
     }
     debts.getLast().wasAbsent = true;

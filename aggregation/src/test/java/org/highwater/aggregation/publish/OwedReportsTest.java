@@ -69,6 +69,15 @@ class OwedReportsTest {
   }
 
   @Test
+  void aSwitchThatMayNeverHaveRunKeepsNoSettledEpochOpen() {
+    owed.presume(enrolled, null, PRESENT, true);
+
+    work(Epochs.LONGEST_CUT_MS + 1_000);
+
+    assertThat(owed.firstUnfinished(UNFINISHED, 90)).isEqualTo(90);
+  }
+
+  @Test
   void aSecondCutHasItsWholeTimeAgain() {
     owed.hear("b", statement("1", 60, 60), UNFINISHED);
     work(80_000);
