@@ -17,4 +17,3 @@ A model that had not written the code read the docs and journal of `43ab4b1a`, a
 | K-221 | other | With 20,000 switches, answers are degraded because local thresholds dropped too much. Untraced | journal/twenty-thousand-switches.md |
 | K-223 | test | `send-buffer` fails its own premise, so P42 is untested; 15 kinds of run, among them `mitigation` and all with five coordinators, gave no verdict on the new code | journal/runs/promises-on-the-new-paths.md |
 | K-224 | test | The systemd units, with the renewal timer and its write to /etc/highwater, were never run | journal/rolling-changes.md |
-| R-851 | loss | A late report was in no revision, once. The run's record is gone, so nothing more is known. No late report was lost in 300 simulated seeds, or in 14 faults on real processes | journal/bugs/K-201-missing-at-an-outages-end.md has the latter run |

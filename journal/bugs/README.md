@@ -869,6 +869,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-3705](L-3705-slow-voters-drop-reports.md). While most voters' clocks were over 30 s slow, every report was acknowledged and dropped
 - [L-3706](L-3706-suspended-voters-drop-reports.md). After a suspension, coordinators acknowledged reports and dropped them
 - [L-3702](L-3702-outage-outlasts-the-retention.md). An outage that was longer than the retention lost waiting reports
+- [K-3037](K-3037-wait-after-a-duplicate.md). After a second process under its id ends, a switch's reports wait 30 s (open)
+- [R-851](R-851-late-report-in-no-revision.md). Once, a late report was in no revision
 - [K-3015](K-3015-long-cut.md). A cut of over 40 s lost all but its last 40 s (open beyond ten minutes, or 90 s with a series)
 - [PF-4101](PF-4101-dead-switch-beside-a-dead-coordinator.md). A switch that died while a coordinator was down stopped every series for ten minutes
 - [V-3001](V-3001-backlog-at-full-size.md). At full size, a backlog is worked off too slowly, and can lose reports (open)

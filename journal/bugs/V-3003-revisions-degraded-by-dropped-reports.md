@@ -21,4 +21,4 @@ An extension is still made if a report is on no disk within reach, and either th
 
 ## Test
 
-`UnhealthyFleetTest.lastRevisionsAreNotDegraded` and `lastRevisionsAreNotDegradedByASitesCutBesideALaggingSwitch` show the part that is fixed. The second has ten degraded revisions without the wait for silent contributors. The rest has no marked test.
+`UnhealthyFleetTest.lastRevisionsAreNotDegraded` and `lastRevisionsAreNotDegradedByASitesCutBesideALaggingSwitch` show the part that is fixed. The second has ten degraded revisions without the wait for silent contributors. `LostReportsTest.revisionsStayOkThoughNoDiskHasRoomForReports` is marked for the rest. The files may now take [two and a half times the room](../pace-of-a-backlog.md#what-changed) that they had in that run.

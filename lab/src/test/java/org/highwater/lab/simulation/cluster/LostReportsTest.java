@@ -128,6 +128,39 @@ class LostReportsTest {
         .allMatch(answer -> answer.status() == Answer.Status.OK);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "M-901: an extension waits 30 s for an aggregator that is away",
+      withExceptions = AssertionError.class)
+  void aCostlyEpochsLateReportIsRevisedInTimeThoughAHolderStaysAway() {
+    start(Scenario.FULL_LINKS, UnaryOperator.identity(), 4);
+    delayCopies(700);
+    awaitTheFirstAnswers();
+    killSwitch1AndItsHome();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 18_000 + Epochs.REVISION_MS);
+
+    assertThat(lastRevisions()).allMatch(answer -> answer.contributors().contains(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "V-3003: a report that found no room on any disk is lost in a restart",
+      withExceptions = AssertionError.class)
+  void revisionsStayOkThoughNoDiskHasRoomForReports() {
+    create(Scenario.WINDOWS, UnaryOperator.identity(), 1);
+    cluster.coordinators.forEach(each -> each.disk.limitBytes = 0);
+    makeSwitch0Late();
+    awaitTheFirstAnswers();
+    cluster.network.crash(cluster.switches.get(1), true);
+    for (Host host : cluster.coordinatorHosts()) {
+      cluster.network.crash(host, false);
+      timeline.after(3_000, host::start);
+    }
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
+
+    assertThatEveryAnswerIsWholeAndOk();
+  }
+
   private void delayCopies(int delayMs) {
     for (Host from : cluster.coordinatorHosts()) {
       cluster

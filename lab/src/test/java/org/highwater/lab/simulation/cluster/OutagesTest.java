@@ -477,6 +477,22 @@ class OutagesTest {
     return PrefixList.of(entries);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "K-3037: a second process is taken for dead only after 30 s",
+      withExceptions = AssertionError.class)
+  void aSwitchIsInFirstAnswersAgainSoonAfterASecondProcessHasEnded() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH) + 2_900);
+    Host second = cluster.startDuplicateOf(0, new SplittableRandom(0));
+    timeline.runUntil(Epochs.startMs(EPOCH + 2) + 3_000);
+    cluster.network.crash(second, false);
+    timeline.runUntil(Epochs.closeMs(EPOCH + 4) + Epochs.DEADLINE_MS);
+
+    assertThat(missingFrom(EPOCH + 4, EPOCH + 4)).isEmpty();
+  }
+
   /** In the odd cases, every coordinator then restarts, and forgets the second process. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
