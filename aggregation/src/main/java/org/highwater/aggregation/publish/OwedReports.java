@@ -82,7 +82,7 @@ public final class OwedReports {
     }
 
     boolean isOver() {
-      return isKnown && !wasAbsent ? silenceMs > Epochs.LONGEST_CLAIM_MS : isOverdue();
+      return (isKnown && !wasAbsent) ? silenceMs > Epochs.LONGEST_CLAIM_MS : isOverdue();
     }
 
     boolean isHeard() {
