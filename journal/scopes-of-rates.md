@@ -12,6 +12,23 @@ The outcome is cached for each kind of record, until some statement changes. An 
 
 A record that nothing covers is scaled by `sampling_rate`, provisionally. Its kind is remembered, and its epoch is complete only once options cover that kind and agree. So a true setting still saves the records that come before the first options.
 
+## Every statement must agree
+
+Three rounds of testers found wrong answers at the edges of that design, the last [A-5402](bugs/A-5402-a-records-own-empty-rate.md), [A-5406](bugs/A-5406-another-streams-word-on-a-port.md) and [A-5407](bugs/A-5407-empty-rates-that-were-set-aside.md). In each, a statement that was not trusted to give a rate was dropped, and so could not contradict one either.
+
+Those are now two questions. `SamplingRates` collects every statement of every stream that may cover the record, empty ones too, and grades each as sure, possible or only against. `RateFinding` sets aside those that a narrower sure one overrides, and the rest must agree.
+
+Asking that literally all agree was only reasoned: cards number their samplers and templates for themselves, so most chassis with two rates would be `missing`. These still say nothing of a record:
+
+- a statement of a stream with traffic, unless it names the record's port or card, or expressly its domain;
+- another domain's statement about the whole device, or about the same sampler, where the record's own has one;
+- a sampler that other records name, for a record that names none.
+
+Two rates under one scope used to pass for changes, so the rarer one was wrong between its options. A rate that comes on time though another came between now shows two monitors. Our first rule took any rate that lasted one round for a rival, which would have caught an operator who undoes a change.
+
+`RivalRatesTest` plays 400 seeded routers, whose monitors state their true rates in six forms, from four places and at two intervals. It found a hole in our first version, where any sampler of the record's own domain silenced any of another's. After that 4,000 seeds passed.
+It judges epochs from when each rate has been stated twice. Before a port's first options, its router looks like one without that rate.
+
 ## The first start
 
 | option | what it does | |

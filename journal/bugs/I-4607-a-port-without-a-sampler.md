@@ -13,7 +13,7 @@ Found by a model that tested the input and had not written it, with scripted rou
 A 0 may mean that the port is unsampled or that it inherits, and no real router's exports were at hand to tell which is usual. So neither is guessed. Empty scopes are kept, and a record that one may cover gets a wider scope's rate only with `all_monitors_sample`. Otherwise its switch is `missing`, and names that fact. `sampling_rate` is not enough, since many sampled routers need it anyway.
 That held only for nested scopes, until [I-5102](I-5102-an-empty-rate-under-other-scopes.md). A first empty rate costs the open epochs that a wider rate has scaled.
 
-An empty rate does not replace a rate of the same scope that is still repeated, since other options may merely leave the field empty.
+An empty rate does not replace a rate of the same scope that is still repeated, since other options may merely leave the field empty. Since [A-5407](A-5407-empty-rates-that-were-set-aside.md) it casts doubt there too.
 
 ## Test
 

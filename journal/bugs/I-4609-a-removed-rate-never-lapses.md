@@ -1,6 +1,6 @@
 # I-4609. A port's rate that was removed keeps its router `missing`
 
-**Open,** unless the router then gives the port a rate of 0.
+**Open** for the first hour, unless the router then gives the port a rate of 0.
 
 ## How it showed
 
@@ -16,10 +16,11 @@ A rate of 0 now ends a port's lapsed rate ([I-4607](I-4607-a-port-without-a-samp
 
 - Letting the rate lapse after three missed repeats, with or without `all_monitors_sample`, which is true of both routers.
 - Letting it lapse when other ports' options go on, since each monitor can have its own timer.
-- Letting it lapse after an hour, since options can be that rare, and one can be lost.
 
-A fix needs the operator's word. By the code, a restart of the switch or the exporter gives that today.
+A rate that used to come at least every 20 minutes now ends after an hour without it, while other options go on. We had rejected that too. But an hour is the longest interval that the switch supports anywhere, and one that starts during such a silence already scales by the wider rate. A rate that returns after the hour has no short interval, and so does not end again.
+
+Within the hour, a restart of the switch or the exporter ends it, by the code.
 
 ## Test
 
-`RouterSamplersTest.aPortWhoseOwnRateIsRemovedComesToHaveItsDomains`, marked as expected to fail.
+`RouterSamplersTest.aPortWhoseOwnRateIsRemovedComesToHaveItsDomains`, marked as expected to fail. `RivalRatesTest.aPortsRateEndsOnceItHasNotBeenStatedForAnHour` has the hour, and a port whose options have only become rarer.

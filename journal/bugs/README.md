@@ -183,12 +183,16 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-4607](I-4607-a-port-without-a-sampler.md). A port whose options gave no rate had its domain's
 - [I-4608](I-4608-a-later-boot-kept-its-templates.md). A template outlived a restart that only the boot time showed
 - [I-4609](I-4609-a-removed-rate-never-lapses.md). A port's rate that was removed keeps its router `missing`
-- [I-4801](I-4801-a-piped-captures-clock-may-lag.md). A piped capture whose clock is slightly behind counts in `ok` answers
+- [I-4801](I-4801-a-piped-captures-clock-may-lag.md). A piped capture whose clock was slightly behind counted in `ok` answers
 - [I-4610](I-4610-options-every-ten-minutes.md). No fact lets a router count whose options come every ten minutes
 - [I-5102](I-5102-an-empty-rate-under-other-scopes.md). A rate of 0 was ignored unless its scope was strictly narrower
 - [I-5103](I-5103-cards-end-each-others-templates.md). Two line cards' boots ended each other's templates for ever
 - [I-5106](I-5106-an-empty-rate-without-traffic.md). A rate of 0 that no traffic has keeps its router `missing`
-- [I-5107](I-5107-a-clocks-step-beside-a-loss.md). A clock's step beside a lost datagram ends a router's templates
+- [I-5107](I-5107-a-clocks-step-beside-a-loss.md). A clock's step beside a lost datagram ended a router's templates
+- [A-5402](A-5402-a-records-own-empty-rate.md). A record's own rate of 0 was replaced by its domain's
+- [A-5406](A-5406-another-streams-word-on-a-port.md). A port's rate was ignored if another stream stated it
+- [A-5407](A-5407-empty-rates-that-were-set-aside.md). Two more kinds of empty rate were ignored
+- [A-5408](A-5408-another-cards-boot-hid-a-restart.md). Another card's boot hid a restart
 - [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
 - [G-222](G-222-unreadable-records-from-the-core.md). Records without addresses from a core port made a router missing
 - [K-3012](K-3012-a-quick-seal-missed-late-news.md). A capture's quick seal missed late drops and late frames

@@ -42,9 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class PipedTrace implements RecordSource {
   /**
    * A backlog is read late too, but it ends, and a wrong clock does not. This allows for the error
-   * of clocks, for statistics that trail their capture's clock, and for the way here.
+   * of clocks, and as much again for the way here.
    */
-  private static final int LONGEST_LAG_MS = 2 * TimeBudget.CLOCK_ERROR_MS + UNCOUNTED_MS;
+  private static final int LONGEST_LAG_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
 
   /** What the reading thread has decoded, and not yet passed on. */
   private static final class Decoded {
@@ -58,6 +58,9 @@ final class PipedTrace implements RecordSource {
 
     /** The time up to which it says that they are all counted. */
     long countedMs;
+
+    /** What its clock read as it said so, or 0. */
+    long writtenMs;
   }
 
   private final SourceOptions options;
@@ -255,6 +258,7 @@ final class PipedTrace implements RecordSource {
         declare(Counter.CAPTURE_DROPS, drops.inKernel(), drops);
         decoded.accountedMs = drops.accountedMs();
         decoded.countedMs = drops.countedMs();
+        decoded.writtenMs = drops.writtenMs();
       }
       Counter gap = decoder.gap();
       if ((decoded.batch.isFull() || gap != null || !decoder.isStepBuffered()) && !pass(decoded)) {
@@ -357,17 +361,23 @@ final class PipedTrace implements RecordSource {
       // The capture of an earlier release does not say.
       countedMs = decoded.countedMs > 0 ? decoded.countedMs : accountedMs - UNCOUNTED_MS;
       sawWriterAt(accountedMs);
-      // A capture holds its statistics back while it waits for a driver's counts.
-      int heldMs =
-          decoded.countedMs > 0 && accountedMs - countedMs >= UNCOUNTED_MS
-              ? CaptureLosses.CARD_LAG_MS - UNCOUNTED_MS
-              : 0;
-      punctualMs = nowMs - accountedMs <= LONGEST_LAG_MS + heldMs ? accountedMs : punctualMs;
+      punctualMs = clockAgrees(decoded, nowMs) ? accountedMs : punctualMs;
     }
     batch.size = 0;
     decoded.skippedMs = 0;
     decoded.accountedMs = 0;
     return !closed;
+  }
+
+  private boolean clockAgrees(Decoded decoded, long nowMs) {
+    if (decoded.writtenMs > 0) {
+      return nowMs - decoded.writtenMs <= LONGEST_LAG_MS && !isEarly(decoded.writtenMs, nowMs);
+    }
+    // An earlier release states only times that trail its clock, the more so while it waits for a
+    // driver.
+    boolean isHeld = decoded.countedMs > 0 && accountedMs - countedMs >= UNCOUNTED_MS;
+    return nowMs - accountedMs
+        <= LONGEST_LAG_MS + (isHeld ? CaptureLosses.CARD_LAG_MS : UNCOUNTED_MS);
   }
 
   private void sawWriterAt(long timeMs) {
@@ -410,7 +420,7 @@ final class PipedTrace implements RecordSource {
       case PIPE_SILENCES ->
           "nothing shows that the writer has passed the epoch's end; it has stalled or ended, or its host's clock is wrong";
       case EXPORTER_CLOCK_WRONG ->
-          "the capture's times stay over a second behind this host's; set both clocks by NTP, or give the pipe and the switch more capacity";
+          "the capture's times stay behind or ahead of this host's; set both clocks by NTP, or give the pipe and the switch more capacity";
       case CAPTURE_RESTARTS ->
           "the capture stopped and began again, and saw nothing meanwhile; see its own log";
       case FRAMES_UNKNOWN_LINK ->

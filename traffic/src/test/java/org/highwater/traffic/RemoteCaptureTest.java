@@ -12,19 +12,23 @@ import org.highwater.traffic.decode.Counter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A switch learns from the pcapng of {@code highwater capture} all that the capture knows. */
 class RemoteCaptureTest extends DrivenPipe {
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
-  private final PcapngWriter capture = new PcapngWriter(output, List.of("eth1", "eth2"));
-
   private long clockErrorMs;
+  private boolean statesClock = true;
+  private long trailMs = 50;
+  private final PcapngWriter capture =
+      new PcapngWriter(
+          output,
+          List.of("eth1", "eth2"),
+          () -> statesClock ? Math.max(1, nowMs + clockErrorMs) : 0);
 
   private void accountUntil(long untilMs) throws Exception {
     for (long ms = nowMs; ms <= untilMs; ms += 500) {
       nowMs = ms;
-      capture.accounted(Math.max(1, ms - 50 + clockErrorMs));
+      capture.accounted(Math.max(1, ms - trailMs + clockErrorMs));
       write(output.toByteArray());
       output.reset();
       awaitReader();
@@ -132,11 +136,25 @@ class RemoteCaptureTest extends DrivenPipe {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-4801: a capture does not state its clock, so a lag of a second is allowed",
-      withExceptions = AssertionError.class)
   void aCaptureWhoseClockIsAlmostASecondBehindDoesNotCount() throws Exception {
     aCaptureCountsOnlyIfItsHostsClockAgrees(-900, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "-250, true", "-600, false", "900, false"})
+  void statisticsThatWaitForADriverHideNoErrorOfTheClock(long errorMs, boolean counts)
+      throws Exception {
+    trailMs = 1_500;
+    aCaptureCountsOnlyIfItsHostsClockAgrees(errorMs, counts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-250, true", "-2000, false"})
+  void aCaptureThatStatesNoClockIsJudgedByItsStatistics(long errorMs, boolean counts)
+      throws Exception {
+    statesClock = false;
+    trailMs = 500;
+    aCaptureCountsOnlyIfItsHostsClockAgrees(errorMs, counts);
   }
 
   @Test

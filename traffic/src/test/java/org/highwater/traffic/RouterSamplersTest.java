@@ -382,9 +382,7 @@ class RouterSamplersTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"true, 500", "false, 5000"})
   void anEmptyRateEndsAPortsOwnOnlyOnceThatIsNoLongerRepeated(boolean isRepeated, long packets) {
-    if (!isRepeated) {
-      facts.add(StatedFact.ALL_MONITORS_SAMPLE);
-    }
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     run(
         180,
         ms -> {
@@ -613,12 +611,64 @@ class RouterSamplersTest extends ScriptedRouter {
     assertMissing(EPOCH, "sets_without_template");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "I-5107: a clock's step beside a lost datagram ends the templates",
-      withExceptions = AssertionError.class)
-  void aClocksStepBesideALostDatagramKeepsTheTemplates() {
-    onlyATemplateFromBeforeAGapEndsWithAnotherBoot(1, 2_501, false, true);
+  /**
+   * A datagram is lost at 10 s, and the boot moves at 12 s. The clock moves too, or a standby took
+   * over.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "2500, -2500, 0, true",
+    "-2200, 200, -2000, true",
+    "2500, 0, 0, false",
+    "9000, -2500, 0, false"
+  })
+  void aClocksStepBesideALostDatagramKeepsTheTemplates(
+      int bootStepMs, int errorBeforeMs, int errorAfterMs, boolean counts) {
+    samplingRate = 1;
+    delayMs = 5_000;
+    run(
+        60,
+        ms -> {
+          long errorMs = ms < 12_000 ? errorBeforeMs : errorAfterMs;
+          long routerMs = Math.max(0, ms + errorMs);
+          long bootMs = 10_000L + (ms < 12_000 ? 0 : bootStepMs);
+          Fields flow = packets(VICTIM, 1).from(routerMs, routerMs).with(160, bootMs);
+          byte[] flows = datagram(1, FLOWS, flow);
+          ByteBuffer.wrap(flows).putInt(4, (int) (routerMs / 1_000));
+          if (ms != 11_950) {
+            send(ms, ms == 50 ? flows : withoutTemplate(flows));
+          }
+        });
+
+    if (counts) {
+      assertThat(counted(8, VICTIM)).isEqualTo(50);
+    } else {
+      assertMissing(8, "sets_without_template");
+    }
+  }
+
+  /** At 10 s the second card restarts with another layout, or only loses a datagram. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherCardsBootHidesNoRestart(boolean restarts) {
+    samplingRate = 1;
+    run(
+        40,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1).with(160, 1));
+          Fields flow = flow(VICTIM, 1).with(160, 30_000);
+          if (restarts && ms > 10_000) {
+            flow = new Fields().with(12, VICTIM).with(8, "198.51.100.1").with(4, 17);
+            flow.with(2, 1).with(1, 100).from(ms, ms).with(160, 9_000);
+          }
+          byte[] flows = datagram(1, FLOWS + 1, flow);
+          if (ms != 10_050) {
+            send(ms, ms == 50 ? flows : withoutTemplate(flows));
+          }
+        });
+
+    assertThat(given).noneMatch(row -> row.dst().equals("198.51.100.1"));
+    assertThat(collector.isComplete(EPOCH)).isEqualTo(!restarts);
   }
 
   /**

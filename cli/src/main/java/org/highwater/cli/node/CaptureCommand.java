@@ -34,7 +34,7 @@ public final class CaptureCommand implements Callable<Integer> {
       throw new CommandException(ExitCode.USAGE, "pcapng is not text; send it to a pipe or a file");
     }
     try (Capture capture = Capture.open(cards, Budgets.INPUT_BUFFER_BYTES, Clock.SYSTEM)) {
-      PcapngWriter writer = new PcapngWriter(System.out, cards);
+      PcapngWriter writer = new PcapngWriter(System.out, cards, Clock.SYSTEM::unixMs);
       while (!System.out.checkError()) {
         capture.poll(writer);
         Thread.sleep(IDLE_MS);

@@ -34,7 +34,7 @@ final class SteadyTraffic {
   /** The same as {@code highwater capture} would write it. */
   static void writeOwnCapture(int host, OutputStream pipe)
       throws IOException, InterruptedException {
-    PcapngWriter writer = new PcapngWriter(pipe, List.of("eth1"));
+    PcapngWriter writer = new PcapngWriter(pipe, List.of("eth1"), System::currentTimeMillis);
     Frame frame = new Frame();
     frame.capturedBytes = FRAME_BYTES;
     frame.wireBytes = FRAME_BYTES;

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.decode.Counter;
@@ -38,6 +39,7 @@ public final class PcapngWriter implements CaptureSink {
   }
 
   private final OutputStream out;
+  private final LongSupplier unixMs;
   private final List<Interface> interfaces;
   private final ByteBuffer block = ByteBuffer.allocate(2 * Frame.SNAPSHOT_BYTES);
   private final LossLog log = new LossLog();
@@ -47,8 +49,13 @@ public final class PcapngWriter implements CaptureSink {
 
   private long countedMs;
 
-  /** Its methods throw {@link UncheckedIOException} if the output fails. */
-  public PcapngWriter(OutputStream output, List<String> cards) {
+  /**
+   * Its methods throw {@link UncheckedIOException} if the output fails.
+   *
+   * @param unixMs the clock by which frames are stamped, which the reader compares with its own
+   */
+  public PcapngWriter(OutputStream output, List<String> cards, LongSupplier unixMs) {
+    this.unixMs = unixMs;
     out = new BufferedOutputStream(output, 1 << 16);
     interfaces = cards.stream().map(Interface::new).toList();
     beginSection();
@@ -114,6 +121,7 @@ public final class PcapngWriter implements CaptureSink {
       if (countedMs > 0) {
         option(Pcapng.END_TIME_OPTION, Long.BYTES).putLong(countedMs * 1000);
       }
+      option(Pcapng.WRITTEN_TIME_OPTION, Long.BYTES).putLong(unixMs.getAsLong() * 1000);
       option(Pcapng.INTERFACE_DROPS_OPTION, Long.BYTES).putLong(each.cardDrops);
       option(Pcapng.KERNEL_DROPS_OPTION, Long.BYTES).putLong(each.kernelDrops);
       end(1);

@@ -46,6 +46,7 @@ final class FlowReader {
   private final SamplingRates.Lookup rates;
   private long rateChanges = -1;
   private boolean rateCounts;
+  private boolean rateIsOnlyBound;
   private boolean mayBePeriodic;
 
   /**
@@ -127,7 +128,7 @@ final class FlowReader {
       return;
     }
     Place place = facts.place(edges, input, leaving, sink);
-    findRate(data, place != Place.TRANSIT || countsOtherDirection, sink);
+    findRate(data, place, sink);
     // Junos gives every flow the direction 255.
     boolean isStated = data.has(Element.DIRECTION) && (direction == INGRESS || direction == EGRESS);
     if (place == Place.EDGE && !isStated && mayBeFromEgress(data, input)) {
@@ -154,14 +155,17 @@ final class FlowReader {
         : !stream.comesFromProbe && (input != 0 || !stream.isOnThisHost);
   }
 
-  /**
-   * @param counts whether any count or bound will rest on the rate
-   */
-  private void findRate(DataRecord data, boolean counts, ExportSink sink) {
-    if (rates.advance(data, sink) || rateChanges != stream.changes || (counts && !rateCounts)) {
+  private void findRate(DataRecord data, @Nullable Place place, ExportSink sink) {
+    boolean counts = place != Place.TRANSIT || countsOtherDirection;
+    boolean isOnlyBound = place == Place.UNKNOWN_INTERFACE && !countsOtherDirection;
+    if (rates.advance(data, sink)
+        || rateChanges != stream.changes
+        || (counts && !rateCounts)
+        || (rateIsOnlyBound && !isOnlyBound)) {
       rateChanges = stream.changes;
       rateCounts = counts;
-      flow.samplingRate = rates.rate(data, counts, sink);
+      rateIsOnlyBound = isOnlyBound;
+      flow.samplingRate = rates.rate(data, counts, isOnlyBound, sink);
       mayBePeriodic = flow.samplingRate > 1 && stream.rates.mayBePeriodic(data);
     }
   }

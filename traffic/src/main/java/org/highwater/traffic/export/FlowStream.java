@@ -15,9 +15,11 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
+import org.highwater.traffic.ipfix.FlowSequence;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.SeenTotals;
+import org.highwater.traffic.ipfix.StatedBoots;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
 import org.highwater.traffic.packet.OtherProtocols;
@@ -77,6 +79,7 @@ final class FlowStream implements ExportStream {
   private int definitions;
   private boolean counted;
   private boolean traffic;
+  private long clockOffsetMs;
 
   FlowStream(StreamId id, EdgeInterfaces edges, Counters counters, RecordBatch one) {
     domain = id.domain();
@@ -215,6 +218,7 @@ final class FlowStream implements ExportStream {
     }
     sink.exported(u32(datagram, 4) * 1000);
     clock.beginIpfix(u32(datagram, 4));
+    clockOffsetMs = u32(datagram, 4) * 1000 - sink.latestArrivalMs();
     if (sequence.beginsAgain(i32(datagram, 8), u32(datagram, 4), /* uptimeMs= */ 0)) {
       forgetEarlierRun();
       clock.forgetBoot();
@@ -242,7 +246,7 @@ final class FlowStream implements ExportStream {
 
   /** Takes the boot that a set's first record states, before any of its records counts. */
   private void checkBoot(DataRecord set, ExportSink sink) {
-    if (set.next() && boots.showRestart(set.value(Element.BOOT_MS))) {
+    if (set.next() && boots.showRestart(set.value(Element.BOOT_MS), clockOffsetMs)) {
       templates.forgetBeforeGap();
       templatesChanged = true;
       rates.forgetBefore(gapMs);

@@ -12,6 +12,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.ipfix.FlowSequence;
 import org.highwater.traffic.ipfix.StampResolution;
 
 /** NetFlow version 5 from one flow engine: fixed records of IPv4 flows. */

@@ -3,6 +3,7 @@ package org.highwater.traffic.export;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
@@ -10,15 +11,15 @@ import org.highwater.traffic.ipfix.Template;
 
 /**
  * What an options record's sampling rate is about (RFC 7011, section 3.4.2.1), and so which records
- * it covers. The first row that applies decides.
+ * it covers. The first row that applies decides. {@link SamplingRates} may trust another stream's
+ * statement less than this.
  *
  * <table>
  *   <caption>The rules</caption>
  *   <tr><th>the statement<th>it covers the record
  *   <tr><td>names another domain than the record's<td>never
  *   <tr><td>names a sampler, port, template, process or the like, and the record another<td>never
- *   <tr><td>is of another stream, which carries traffic of its own<td>never
- *   <tr><td>is of another domain, and about that domain, a card or a template of it<td>never
+ * <tr><td>is of another domain, and about that domain, a card or a template of it<td>never
  *   <tr><td>has a scope that is not understood<td>perhaps
  *   <tr><td>names the record's sampler<td>surely
  *   <tr><td>names something on which the record is silent<td>perhaps
@@ -54,6 +55,15 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
           Element.PROTO,
           Element.DIRECTION);
 
+  private static final List<Element> PORTS =
+      List.of(Element.INGRESS_INTERFACE, Element.INGRESS_PORT);
+
+  private static final List<Element> HARDWARE =
+      List.of(Element.INGRESS_INTERFACE, Element.INGRESS_PORT, Element.LINE_CARD);
+
+  /** Among a record's names, says that it has a place for its own rate, and none in it. */
+  static final Element EMPTY_RATE = Element.SAMPLING_INTERVAL;
+
   /** Scopes that take in all the records of a stream. */
   private static final Set<Element> WHOLE =
       Set.of(Element.DOMAIN, Element.EXPORTING_PROCESS, Element.EXPORTER, Element.EXPORTER_V6);
@@ -66,6 +76,8 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
 
   enum Cover {
     NEVER,
+    /** It gives the record no rate, but can contradict the one that others give. */
+    ONLY_AGAINST,
     /** Only if the router has no monitor but those whose rates it has stated. */
     PERHAPS,
     SURELY
@@ -84,10 +96,16 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
         isUnderstood ? 0 : options.scope() | 2);
   }
 
-  /** What a record of traffic says of these elements. Its template's number is one of its names. */
+  /**
+   * What a record of traffic without a rate says of these elements. Its template's number is one of
+   * its names.
+   */
   static Map<Element, Long> namesOfTraffic(DataRecord data, List<Element> elements) {
     Map<Element, Long> names = namesIn(data, elements);
     names.put(Element.TEMPLATE_ID, (long) data.template().id);
+    if (StatedRate.hasPlaceIn(data.template())) {
+      names.put(EMPTY_RATE, 0L);
+    }
     if (data.template().isOfOneFamily()) {
       names.putIfAbsent(Element.IP_VERSION, data.template().hasV6() ? 6L : 4L);
     }
@@ -114,20 +132,10 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
 
   /**
    * @param statedIn the domain in the header of the statement's message
-   * @param isLent whether the statement is of another stream than the record
-   * @param mayLend whether that stream has no traffic, and the record's announces no rates
    */
-  Cover covers(
-      Map<Element, Long> record,
-      long recordDomain,
-      long statedIn,
-      boolean isLent,
-      boolean mayLend) {
-    boolean isForAnother = domain != 0 && domain != statedIn;
-    if (isForAnother ? domain != recordDomain : isLent && !mayLend) {
-      return Cover.NEVER;
-    }
-    if (excludes(record)) {
+  Cover covers(Map<Element, Long> record, long recordDomain, long statedIn) {
+    boolean isForAnother = isForAnotherThan(statedIn);
+    if ((isForAnother && domain != recordDomain) || excludes(record)) {
       return Cover.NEVER;
     }
     boolean isMatched = record.entrySet().containsAll(names.entrySet());
@@ -140,6 +148,45 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
     }
     boolean isItsSampler = namesSampler() && record.containsKey(SAMPLER);
     return isItsSampler || (isMatched && reaches) ? Cover.SURELY : Cover.PERHAPS;
+  }
+
+  boolean isForAnotherThan(long statedIn) {
+    return domain != 0 && domain != statedIn;
+  }
+
+  /** Whether it takes in all the records of a domain or of the device. */
+  boolean isWhole() {
+    return names.isEmpty() && unreadHash == 0;
+  }
+
+  boolean namesPort() {
+    return PORTS.stream().anyMatch(names::containsKey);
+  }
+
+  /** Whether it names a port or a card, and the record names the same. */
+  boolean namesHardwareOf(Map<Element, Long> record) {
+    return HARDWARE.stream()
+        .anyMatch(
+            each ->
+                names.getOrDefault(each, 0L) != 0
+                    && Objects.equals(names.get(each), record.get(each)));
+  }
+
+  boolean namesHardware() {
+    return HARDWARE.stream().anyMatch(names::containsKey);
+  }
+
+  /** Whether it picks the same records as the other, whatever domain each is about. */
+  boolean isLike(RateScope other) {
+    return names.equals(other.names) && unreadHash == other.unreadHash;
+  }
+
+  /**
+   * Whether its rate holds for a record that it surely covers, beside one that only may. A port is
+   * the smallest part that can have its own sampler.
+   */
+  boolean overridesPossible(RateScope other) {
+    return other.namesPort() ? isNarrowerThan(other) : !other.namesAllOf(this);
   }
 
   /** Whether its numbers mean the same in every domain. A template's number never does. */
@@ -174,7 +221,7 @@ record RateScope(Map<Element, Long> names, long domain, boolean isOfDevice, long
   }
 
   /** Whether it names every element that the other does. */
-  boolean namesAllOf(RateScope other) {
+  private boolean namesAllOf(RateScope other) {
     return names.keySet().containsAll(other.names.keySet());
   }
 

@@ -1,12 +1,11 @@
 package org.highwater.traffic.export;
 
-import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.EdgeInterfaces;
@@ -21,10 +20,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouterFacts {
   /** As many as a listener has streams for one router. */
-  private static final int MAX_DOMAINS = 64;
+  private static final int MAX_STREAMS = 64;
 
-  /** A domain that restarts on another source port replaces its earlier statements. */
-  private final SequencedMap<Long, SamplingRates> ratesByDomain = new LinkedHashMap<>();
+  /** The streams whose options have had a rate, or a place for one. The latest to speak is last. */
+  final SequencedSet<SamplingRates> statingStreams = new LinkedHashSet<>();
+
+  /** The samplers that records have named. */
+  final Set<Long> namedSamplers = new HashSet<>();
+
+  /** Whether a record has stated a rate above 1 for itself. */
+  boolean carriesRates;
 
   /** Whether a record has been left to the rate that the operator promised. */
   boolean usedUnstatedRate;
@@ -66,10 +71,11 @@ final class RouterFacts {
   private boolean namesInterfaces;
   private boolean listsPhysicalPorts;
 
-  void statedRates(long domain, SamplingRates rates) {
-    rateChanges += rates.equals(ratesByDomain.putLast(domain, rates)) ? 0 : 1;
-    if (ratesByDomain.size() > MAX_DOMAINS) {
-      ratesByDomain.pollFirstEntry();
+  void statedRates(SamplingRates rates) {
+    rateChanges += statingStreams.contains(rates) ? 0 : 1;
+    statingStreams.addLast(rates);
+    if (statingStreams.size() > MAX_STREAMS) {
+      statingStreams.removeFirst();
     }
   }
 
@@ -91,6 +97,7 @@ final class RouterFacts {
    * each such record costs its own epochs.
    */
   void carriedRate(int rate, ExportSink sink) {
+    carriesRates |= rate > 1;
     if (sink.promisedRate() > 1 && rate != sink.promisedRate()) {
       if (usedUnstatedRate && !contradicts(sink.promisedRate())) {
         sink.rateChanged(ExportSink.UNSTATED_RATE, 0, rate);
@@ -102,16 +109,14 @@ final class RouterFacts {
   /** Whether the router's latest word, or any of its options, gives another rate. */
   boolean contradicts(int rate) {
     return statesRates
-        && (lastStatedRate != rate || rates().stream().anyMatch(each -> each.contradicts(rate)));
+        && (lastStatedRate != rate
+            || statingStreams.stream()
+                .anyMatch(each -> !each.isReplaced() && each.contradicts(rate)));
   }
 
   /** Null if the router is not known to state rates. */
   @Nullable EarlierRates ratesForNextRun() {
     return statesRates ? new EarlierRates(refutedRate) : earlierRates;
-  }
-
-  Collection<SamplingRates> rates() {
-    return ratesByDomain.values();
   }
 
   /** Notes a record's input interface, which is 0 if it is not stated. */

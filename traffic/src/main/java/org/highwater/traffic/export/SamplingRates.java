@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.export.RateFinding.Claim;
 import org.highwater.traffic.export.RateScope.Cover;
 import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
@@ -35,12 +36,13 @@ import org.highwater.traffic.ipfix.Templates;
  *       is provisional, until options that cover the record agree with it.
  * </ol>
  *
- * <p>Options with an empty rate may mean that their scope is unsampled, or that it inherits. Its
- * records have another scope's rate only if that is narrower and surely covers them, or if the
+ * <p>An empty rate, in options or in the record, may mean that it is unsampled, or that it
+ * inherits. Such a record has another rate only if that is narrower and surely covers it, or if the
  * operator says that all monitors sample.
  *
- * <p>Statements that disagree give no rate. A router announces a new rate only with its next
- * options, so a rate is known only up to when it was last stated. See journal/scopes-of-rates.md.
+ * <p>{@link RateFinding} weighs the statements of all the router's streams, and those that disagree
+ * give no rate. A router announces a new rate only with its next options, so a rate is known only
+ * up to when it was last stated. See journal/scopes-of-rates.md.
  */
 final class SamplingRates {
   /** Chosen, not measured: more samplers or interfaces than one line card has. */
@@ -49,47 +51,22 @@ final class SamplingRates {
   /** The kinds of record that are remembered: four templates for each of those scopes. */
   private static final int MAX_KINDS = 4 * MAX_SCOPES;
 
-  private static final class Statement {
-    final RateScope scope;
+  /** Chosen, not measured: a pass over all of a router's statements is made so often. */
+  private static final int SWEEP_MS = 5_000;
 
-    /** Whether the exporter cannot change it without announcing a new run. */
-    final boolean isFixed;
+  private final Map<RateScope, RateStatement> statements = new HashMap<>();
 
-    int rate = UNSTATED_RATE;
-    long statedMs;
-    long intervalMs = StatedTimeouts.LONGEST_INTERVAL_MS;
-
-    /** Whether the router has stopped repeating it, while it repeats others. */
-    boolean hasLapsed;
-
-    long usedMs = Long.MIN_VALUE;
-
-    /** Whether it has scaled a record that no statement surely covers. */
-    boolean wasAssumed;
-
-    Statement(RateScope scope, boolean isFixed) {
-      this.scope = scope;
-      this.isFixed = isFixed;
-    }
-  }
-
-  /** What the options say of one kind of record. Without grounds, its rate is unstated. */
-  private record Finding(
-      int rate, List<Statement> grounds, boolean isSure, boolean mayBeUnsampled) {}
-
-  private final Map<RateScope, Statement> statements = new HashMap<>();
-
-  /** The scopes whose options have a place for a rate, and none in it, with their last times. */
-  private final Map<RateScope, Long> emptyScopes = new HashMap<>();
+  /** The scopes whose options have a place for a rate, and none in it. */
+  private final Map<RateScope, RateStatement> emptyScopes = new HashMap<>();
 
   /** Those that this stream's records have been scaled by, other streams' too. */
-  private final Set<Statement> used = new HashSet<>();
+  private final Set<RateStatement> used = new HashSet<>();
 
   /** The kinds of record that have a provisional rate, each with the time of the last. */
   private final Map<Map<Element, Long>, Long> provisional = new HashMap<>();
 
   // These outlast a template that is sent again, until the router's count of changes moves on.
-  private final Map<Map<Element, Long>, Finding> findings = new HashMap<>();
+  private final Map<Map<Element, Long>, RateFinding> findings = new HashMap<>();
   private long findingsChanges;
 
   private RouterFacts router = new RouterFacts();
@@ -99,6 +76,11 @@ final class SamplingRates {
   private boolean announcesSamplers;
   private boolean namesSamplers;
   private long lapsesCheckedMs;
+  private long sweptMs;
+  private boolean hasStated;
+
+  /** Whether a new stream of its domain has spoken since it last did, as after a restart. */
+  private boolean isReplaced;
 
   /** Whether options have come with a place for a rate and none in it, as without a sampler. */
   private boolean leftRateEmpty;
@@ -141,7 +123,7 @@ final class SamplingRates {
   /** The same, if what has arrived since that time is of the new run. */
   void forgetBefore(long arrivalMs) {
     statements.values().removeIf(each -> each.statedMs < arrivalMs);
-    emptyScopes.values().removeIf(statedMs -> statedMs < arrivalMs);
+    emptyScopes.values().removeIf(each -> each.statedMs < arrivalMs);
     leftRateEmpty = !emptyScopes.isEmpty();
     router.rateChanges++;
   }
@@ -152,13 +134,14 @@ final class SamplingRates {
     if (rate == UNSTATED_RATE) {
       if (StatedRate.hasPlaceIn(options.template())) {
         leftRateEmpty = true;
+        joinStatingStreams();
         putEmpty(RateScope.of(options), sink);
       }
       return rate;
     }
     boolean isFixed = options.template().describesProbeRun();
     if (!isFixed) {
-      router.statedRates(domain, this);
+      joinStatingStreams();
       router.statedRate(rate, sink);
     }
     if (!StatedRate.selectsFlows(options)) {
@@ -169,6 +152,20 @@ final class SamplingRates {
     learnMode(options, rate, sink.earliestArrivalMs());
     put(isFixed ? RateScope.STREAM : RateScope.of(options), isFixed, rate, sink);
     return rate;
+  }
+
+  private void joinStatingStreams() {
+    if (!hasStated) {
+      router.statingStreams.forEach(each -> each.isReplaced |= each.domain == domain);
+    }
+    router.rateChanges += isReplaced ? 1 : 0;
+    hasStated = true;
+    isReplaced = false;
+    router.statedRates(this);
+  }
+
+  boolean isReplaced() {
+    return isReplaced;
   }
 
   private void learnMode(DataRecord options, int rate, long nowMs) {
@@ -204,56 +201,62 @@ final class SamplingRates {
 
   private void put(RateScope scope, boolean isFixed, int rate, ExportSink sink) {
     boolean fits = statements.size() < MAX_SCOPES || statements.containsKey(scope);
-    Statement statement =
-        statements.computeIfAbsent(
-            fits ? scope : RateScope.OVERFLOW, key -> new Statement(key, isFixed));
-    boolean isNew = statement.rate == UNSTATED_RATE;
+    RateScope key = fits ? scope : RateScope.OVERFLOW;
     int next = fits || !contradicts(rate) ? rate : UNUSABLE_RATE;
-    if (isNew) {
+    long nowMs = sink.earliestArrivalMs();
+    RateStatement statement = statements.get(key);
+    if (statement == null) {
       router.namesOfRates.addAll(scope.names().keySet());
       contradictEarlierRates(scope, rate, sink);
-    } else if (statement.rate != next) {
-      sink.rateChanged(statement.rate, statement.statedMs, rate);
+      statements.put(key, new RateStatement(key, isFixed, next, nowMs));
+      router.rateChanges++;
+    } else {
+      if (statement.rate != next) {
+        sink.rateChanged(statement.rate, statement.statedMs, rate);
+      }
+      router.rateChanges += statement.restate(next, nowMs) ? 1 : 0;
     }
-    long nowMs = sink.earliestArrivalMs();
-    if (!isNew && nowMs - statement.statedMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {
-      statement.intervalMs = nowMs - statement.statedMs;
+    // A first rate follows on an empty one of an earlier round. Otherwise two monitors share the
+    // scope.
+    RateStatement empty = emptyScopes.get(scope);
+    if (empty != null
+        && (statement == null
+            ? nowMs - empty.statedMs >= StatedTimeouts.SHORTEST_INTERVAL_MS
+            : empty.isOverdue(nowMs))) {
+      emptyScopes.remove(scope);
+      router.rateChanges++;
     }
-    boolean wasEmpty = emptyScopes.remove(scope) != null;
-    router.rateChanges += statement.rate != next || statement.hasLapsed || wasEmpty ? 1 : 0;
-    statement.rate = next;
-    statement.statedMs = nowMs;
-    statement.hasLapsed = false;
     checkLapses(nowMs);
   }
 
   private void putEmpty(RateScope stated, ExportSink sink) {
-    Statement rated = statements.get(stated);
-    if (rated != null && !rated.hasLapsed) {
-      // Other options about the same scope may be the ones that have its rate.
-      return;
+    RateStatement rated = statements.get(stated);
+    if (rated != null && rated.hasLapsed) {
+      statements.remove(stated);
+      router.rateChanges++;
     }
-    router.rateChanges += statements.remove(stated) == null ? 0 : 1;
     boolean fits = emptyScopes.size() < MAX_SCOPES || emptyScopes.containsKey(stated);
     RateScope scope = fits ? stated : RateScope.OVERFLOW;
-    boolean isNew = emptyScopes.put(scope, sink.earliestArrivalMs()) == null;
-    if (router.statesRates && router.rates().stream().noneMatch(each -> each.domain == domain)) {
-      router.statedRates(domain, this);
+    long nowMs = sink.earliestArrivalMs();
+    RateStatement empty = emptyScopes.get(scope);
+    if (empty != null) {
+      empty.restate(UNSTATED_RATE, nowMs);
+      return;
     }
-    if (isNew) {
-      router.rateChanges++;
-      router.namesOfRates.addAll(scope.names().keySet());
-      usedWhere(scope)
-          .filter(each -> each.rate > 1 && (each.wasAssumed || !each.scope.overridesEmpty(scope)))
-          .findAny()
-          .filter(_ -> !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE))
-          .ifPresent(each -> sink.rateChanged(each.rate, each.statedMs, 1));
-    }
+    emptyScopes.put(scope, new RateStatement(scope, false, UNSTATED_RATE, nowMs));
+    router.rateChanges++;
+    router.namesOfRates.addAll(scope.names().keySet());
+    usedWhere(scope)
+        .filter(each -> each.rate > 1 && (each.wasAssumed || !each.scope.overridesEmpty(scope)))
+        .findAny()
+        .filter(_ -> !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE))
+        .ifPresent(each -> sink.rateChanged(each.rate, each.statedMs, 1));
   }
 
   /** The statements that may have scaled records of this scope. */
-  private Stream<Statement> usedWhere(RateScope scope) {
-    boolean reachesOthers = !carriesTraffic || (scope.domain() != 0 && scope.domain() != domain);
+  private Stream<RateStatement> usedWhere(RateScope scope) {
+    boolean reachesOthers =
+        !carriesTraffic || scope.isForAnotherThan(domain) || scope.namesHardware();
     return Stream.concat(used.stream(), reachesOthers ? allStatements() : Stream.empty())
         .filter(each -> each.usedMs != Long.MIN_VALUE && !scope.excludes(each.scope.names()));
   }
@@ -274,20 +277,35 @@ final class SamplingRates {
       return;
     }
     lapsesCheckedMs = nowMs;
-    for (Statement each : statements.values()) {
-      if (!each.hasLapsed && StatedTimeouts.hasLapsed(nowMs - each.statedMs, each.intervalMs)) {
-        each.hasLapsed = true;
-        router.rateChanges++;
+    for (RateStatement each : statements.values()) {
+      router.rateChanges += each.lapse(nowMs) ? 1 : 0;
+    }
+    if (nowMs - sweptMs >= SWEEP_MS) {
+      sweptMs = nowMs;
+      boolean anyEnded = router.statingStreams.removeIf(each -> each.hasEnded(nowMs));
+      for (SamplingRates stream : router.statingStreams) {
+        anyEnded |= stream.statements.values().removeIf(each -> each.isWithdrawn(nowMs));
+        anyEnded |= stream.emptyScopes.values().removeIf(each -> each.isWithdrawn(nowMs));
       }
+      router.rateChanges += anyEnded ? 1 : 0;
     }
   }
 
-  /** This stream, and the latest of each domain that has stated rates. */
-  private Stream<SamplingRates> allStreams() {
-    return Stream.concat(Stream.of(this), router.rates().stream().filter(each -> !equals(each)));
+  private boolean hasEnded(long nowMs) {
+    return isReplaced && ownStatements().allMatch(each -> each.isOverdue(nowMs));
   }
 
-  private Stream<Statement> allStatements() {
+  private Stream<RateStatement> ownStatements() {
+    return Stream.concat(statements.values().stream(), emptyScopes.values().stream());
+  }
+
+  /** This stream, and the others that have stated rates. */
+  private Stream<SamplingRates> allStreams() {
+    return Stream.concat(
+        Stream.of(this), router.statingStreams.stream().filter(each -> !equals(each)));
+  }
+
+  private Stream<RateStatement> allStatements() {
     return allStreams().flatMap(each -> each.statements.values().stream());
   }
 
@@ -299,7 +317,7 @@ final class SamplingRates {
   /** Finds the rates of one template's records, which it tells apart by a few of their values. */
   final class Lookup {
     private final Template template;
-    private final Map<long[], Finding> known =
+    private final Map<long[], RateFinding> known =
         new Object2ObjectOpenCustomHashMap<>(LongArrays.HASH_STRATEGY);
 
     // These and what is known hold until the router's count of changes moves on.
@@ -307,6 +325,7 @@ final class SamplingRates {
     private List<Element> naming = List.of();
     private Element[] elements = {};
     private boolean hasOwnRate;
+    private boolean hasPlaceForRate;
 
     /** Of the last record. */
     private long[] values = {};
@@ -350,6 +369,7 @@ final class SamplingRates {
           Stream.concat(StatedRate.ELEMENTS.stream().filter(template::has), naming.stream())
               .toArray(Element[]::new);
       hasOwnRate = elements.length > naming.size();
+      hasPlaceForRate = StatedRate.hasPlaceIn(template);
       values = new long[elements.length];
       known.clear();
       knownChanges = router.rateChanges;
@@ -359,8 +379,9 @@ final class SamplingRates {
      * The rate of the record that {@link #advance} last took.
      *
      * @param counts whether any count or bound will rest on it
+     * @param isOnlyBound whether only an upper bound will, which too high a rate leaves true
      */
-    int rate(DataRecord data, boolean counts, ExportSink sink) {
+    int rate(DataRecord data, boolean counts, boolean isOnlyBound, ExportSink sink) {
       int rate = hasOwnRate ? StatedRate.in(data, sink.promisedRate()) : UNSTATED_RATE;
       if (!router.flowSelectors.isEmpty()) {
         return UNUSABLE_RATE;
@@ -372,11 +393,14 @@ final class SamplingRates {
       if (router.chainsSelectors) {
         return UNUSABLE_RATE;
       }
-      if (statements.isEmpty() && router.rates().isEmpty() && promiseStands(sink)) {
+      if (statements.isEmpty() && promiseStands(sink)) {
         router.usedUnstatedRate |= counts;
+        if (counts && hasPlaceForRate && router.carriesRates && sink.promisedRate() > 1) {
+          requireAllMonitorsSample(sink);
+        }
         return UNSTATED_RATE;
       }
-      Finding found = known.get(values);
+      RateFinding found = known.get(values);
       if (found == null) {
         found = find(RateScope.namesOfTraffic(data, naming), sink);
         if (known.size() < MAX_KINDS) {
@@ -396,11 +420,16 @@ final class SamplingRates {
               && found.rate() > 0
               && found.rate() != sink.promisedRate()
               && !data.template().isSoftflowds();
-      if ((mayBeAnothers || found.mayBeUnsampled())
-          && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
-        sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
+      if (mayBeAnothers || (found.mayBeUnsampled() && !isOnlyBound)) {
+        requireAllMonitorsSample(sink);
       }
       return found.rate();
+    }
+  }
+
+  private static void requireAllMonitorsSample(ExportSink sink) {
+    if (!sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
+      sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
     }
   }
 
@@ -433,15 +462,21 @@ final class SamplingRates {
     return UNSTATED_RATE;
   }
 
-  private void use(Finding found, long nowMs) {
-    for (Statement each : found.grounds()) {
+  private void use(RateFinding found, long nowMs) {
+    for (RateStatement each : found.grounds()) {
       each.usedMs = Math.max(each.usedMs, nowMs);
       each.wasAssumed |= !found.isSure();
       used.add(each);
     }
   }
 
-  private Finding find(Map<Element, Long> names, ExportSink sink) {
+  private RateFinding find(Map<Element, Long> names, ExportSink sink) {
+    Long sampler = names.get(RateScope.SAMPLER);
+    if (sampler != null
+        && router.namedSamplers.size() < MAX_SCOPES
+        && router.namedSamplers.add(sampler)) {
+      router.rateChanges++;
+    }
     if (findingsChanges != router.rateChanges || findings.size() == MAX_KINDS) {
       findingsChanges = router.rateChanges;
       findings.clear();
@@ -452,7 +487,7 @@ final class SamplingRates {
   /**
    * Options may name a bundle's members, and records the bundle. Only the operator can link them.
    */
-  private Finding orSharedRate(Finding found, ExportSink sink) {
+  private RateFinding orSharedRate(RateFinding found, ExportSink sink) {
     int promised = sink.promisedRate();
     boolean isShared =
         found.grounds().isEmpty()
@@ -460,7 +495,7 @@ final class SamplingRates {
             && !contradicts(promised)
             && sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE);
     return isShared
-        ? new Finding(
+        ? new RateFinding(
             promised,
             statements.values().stream().filter(each -> !each.hasLapsed).toList(),
             false,
@@ -468,52 +503,61 @@ final class SamplingRates {
         : found;
   }
 
-  private Finding weighStatements(Map<Element, Long> names) {
-    List<Statement> sure = new ArrayList<>();
-    List<Statement> possible = new ArrayList<>();
-    List<RateScope> empty = new ArrayList<>();
-    // A table of samplers that is announced will override any wider statement.
-    boolean isInTable = announcesSamplers && names.getOrDefault(RateScope.SAMPLER, 0L) != 0;
+  private RateFinding weighStatements(Map<Element, Long> names) {
+    List<Claim> claims = new ArrayList<>();
     for (SamplingRates owner : allStreams().toList()) {
-      boolean isLent = !equals(owner);
-      boolean mayLend = !owner.carriesTraffic && !announcesRates;
-      // Where some monitors name their samplers, one that names none has none.
-      boolean isSetApart = isLent ? router.samplersAreNamed : namesSamplers;
-      for (Statement each : owner.statements.values()) {
-        Cover cover = each.scope.covers(names, domain, owner.domain, isLent, mayLend);
-        if (cover == Cover.SURELY && isInTable && !each.scope.namesSampler()) {
-          cover = Cover.PERHAPS;
-        }
-        boolean lacksSampler = each.scope.namesSampler() && !names.containsKey(RateScope.SAMPLER);
-        if (cover == Cover.SURELY) {
-          sure.add(each);
-        } else if (cover == Cover.PERHAPS && !each.hasLapsed && !(lacksSampler && isSetApart)) {
-          possible.add(each);
-        }
-      }
-      for (RateScope scope : owner.emptyScopes.keySet()) {
-        boolean lacksSampler = scope.namesSampler() && !names.containsKey(RateScope.SAMPLER);
-        if (scope.covers(names, domain, owner.domain, isLent, mayLend) != Cover.NEVER
-            && !(lacksSampler && isSetApart)) {
-          empty.add(scope);
+      for (RateStatement each : owner.ownStatements().toList()) {
+        Cover cover = bySamplers(coverOf(owner, each.scope, names), owner, each, names);
+        if (cover == Cover.SURELY || (cover != Cover.NEVER && !each.hasLapsed)) {
+          claims.add(new Claim(each, cover, equals(owner) || !owner.isReplaced));
         }
       }
     }
-    List<Statement> grounds = new ArrayList<>(sure);
-    grounds.removeIf(
-        each -> sure.stream().anyMatch(other -> other.scope.isNarrowerThan(each.scope)));
-    // One that perhaps covers the record matters only if it would not be overridden.
-    possible.removeIf(
-        each -> grounds.stream().anyMatch(other -> !each.scope.namesAllOf(other.scope)));
-    grounds.addAll(possible);
-    int rate = grounds.isEmpty() ? UNSTATED_RATE : grounds.getFirst().rate;
-    boolean agree = grounds.stream().allMatch(each -> each.rate == rate);
-    boolean mayBeUnsampled =
-        rate > 1
-            && empty.stream()
-                .anyMatch(
-                    scope -> sure.stream().noneMatch(each -> each.scope.overridesEmpty(scope)));
-    return new Finding(agree ? rate : UNUSABLE_RATE, grounds, !sure.isEmpty(), mayBeUnsampled);
+    return RateFinding.of(names, claims);
+  }
+
+  /**
+   * A stream without traffic speaks for others, though only of their ports and cards if they state
+   * rates too. One with traffic speaks for itself, but can contradict what is said of its hardware.
+   */
+  private Cover coverOf(SamplingRates owner, RateScope scope, Map<Element, Long> names) {
+    Cover cover = scope.covers(names, domain, owner.domain);
+    if (cover == Cover.NEVER || equals(owner)) {
+      return cover;
+    }
+    boolean isOfItsHardware = scope.namesHardwareOf(names);
+    boolean isExpresslyForIt = scope.isForAnotherThan(owner.domain);
+    if (owner.carriesTraffic && !isExpresslyForIt) {
+      boolean isOfAnotherDomain = scope.domain() != 0 && scope.domain() != domain;
+      return isOfItsHardware && !isOfAnotherDomain ? Cover.ONLY_AGAINST : Cover.NEVER;
+    }
+    boolean lends =
+        isExpresslyForIt
+            || !announcesRates
+            || owner.domain == domain
+            || (isOfItsHardware && cover == Cover.SURELY && !scope.namesSampler());
+    if (lends && !owner.isReplaced) {
+      return cover;
+    }
+    return scope.isWhole() ? Cover.NEVER : Cover.ONLY_AGAINST;
+  }
+
+  /** Weakens a statement's cover by what the router's templates show of its samplers. */
+  private Cover bySamplers(
+      Cover cover, SamplingRates owner, RateStatement statement, Map<Element, Long> names) {
+    Long named = names.get(RateScope.SAMPLER);
+    Long stated = statement.scope.names().get(RateScope.SAMPLER);
+    if (stated == null) {
+      // A table of samplers that is announced will override any wider statement.
+      boolean isInTable = announcesSamplers && named != null && named != 0;
+      return cover == Cover.SURELY && isInTable ? Cover.PERHAPS : cover;
+    }
+    boolean isSetApart = equals(owner) ? namesSamplers : router.samplersAreNamed;
+    if (named != null || !isSetApart || cover == Cover.NEVER) {
+      return cover;
+    }
+    // Where some monitors name their samplers, one that names none has none of theirs.
+    return router.namedSamplers.contains(stated) ? Cover.NEVER : Cover.ONLY_AGAINST;
   }
 
   /** See {@link ExportStream#hasUnconfirmedRate}. */
@@ -529,7 +573,7 @@ final class SamplingRates {
     for (Iterator<Map.Entry<Map<Element, Long>, Long>> all = provisional.entrySet().iterator();
         all.hasNext(); ) {
       Map.Entry<Map<Element, Long>, Long> each = all.next();
-      Finding found = find(each.getKey(), sink);
+      RateFinding found = find(each.getKey(), sink);
       if (found.rate() != sink.promisedRate()
           || (found.mayBeUnsampled() && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE))) {
         return true;
@@ -550,7 +594,7 @@ final class SamplingRates {
   }
 
   /** The statements that records have used since the first time, and are older than the second. */
-  private Stream<Statement> unconfirmed(long fromMs, long untilMs) {
+  private Stream<RateStatement> unconfirmed(long fromMs, long untilMs) {
     used.removeIf(each -> each.usedMs < fromMs);
     return used.stream().filter(each -> !each.isFixed && each.statedMs < untilMs && each.rate > 0);
   }

@@ -24,6 +24,9 @@ public final class Pcapng {
   public static final int INTERFACE_DROPS_OPTION = 5;
   public static final int KERNEL_DROPS_OPTION = 7;
 
+  /** Of local use: the writer's clock as it wrote the statistics, in the units of their time. */
+  public static final int WRITTEN_TIME_OPTION = 0x8001;
+
   /** How the capture names itself in a section header. */
   public static final String OWN_APPLICATION = "highwater capture";
 

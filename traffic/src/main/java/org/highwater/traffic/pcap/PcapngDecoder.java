@@ -16,6 +16,7 @@ import static org.highwater.traffic.pcap.Pcapng.RESOLUTION_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.SECTION;
 import static org.highwater.traffic.pcap.Pcapng.SIMPLE_PACKET;
 import static org.highwater.traffic.pcap.Pcapng.STATISTICS;
+import static org.highwater.traffic.pcap.Pcapng.WRITTEN_TIME_OPTION;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -45,9 +46,16 @@ public final class PcapngDecoder implements FrameDecoder {
    *
    * @param accountedMs every interface has declared all its drops before this time
    * @param countedMs every driver has counted those before this time; 0 if the writer does not say
+   * @param writtenMs what the writer's clock read as it wrote this; 0 if it does not say
    */
   public record Drops(
-      long fromMs, long untilMs, long atCard, long inKernel, long accountedMs, long countedMs) {}
+      long fromMs,
+      long untilMs,
+      long atCard,
+      long inKernel,
+      long accountedMs,
+      long countedMs,
+      long writtenMs) {}
 
   /** An interface's totals of drops, as a statistics block has them. */
   private record Totals(long timeMs, long atCard, long inKernel, long countedMs) {
@@ -256,13 +264,13 @@ public final class PcapngDecoder implements FrameDecoder {
       throw damage("a statistics block has an impossible length or interface");
     }
     int id = (int) u32(8);
-    int end = option(20, (int) length - 4, END_TIME_OPTION, 8);
+
     Totals now =
         new Totals(
             interfaces.get(id).timeMs(u32(12) << 32 | u32(16)),
             count((int) length, INTERFACE_DROPS_OPTION),
             count((int) length, KERNEL_DROPS_OPTION),
-            end < 0 ? 0 : interfaces.get(id).timeMs(u32(end) << 32 | u32(end + 4)));
+            statedMs(id, (int) length, END_TIME_OPTION));
     Totals before = totals.set(id, now);
     drops =
         new Drops(
@@ -271,7 +279,14 @@ public final class PcapngDecoder implements FrameDecoder {
             rise(before.atCard(), now.atCard()),
             rise(before.inKernel(), now.inKernel()),
             totals.stream().mapToLong(Totals::timeMs).min().orElseThrow(),
-            totals.stream().mapToLong(Totals::countedMs).min().orElseThrow());
+            totals.stream().mapToLong(Totals::countedMs).min().orElseThrow(),
+            statedMs(id, (int) length, WRITTEN_TIME_OPTION));
+  }
+
+  /** A time among a statistics block's options, or 0. */
+  private long statedMs(int id, int length, int code) {
+    int at = option(20, length - 4, code, 8);
+    return at < 0 ? 0 : interfaces.get(id).timeMs(u32(at) << 32 | u32(at + 4));
   }
 
   private long rise(long before, long total) {

@@ -1,4 +1,4 @@
-package org.highwater.traffic.export;
+package org.highwater.traffic.ipfix;
 
 /**
  * Finds gaps in IPFIX and NetFlow v9 sequence numbers. A repeat, a swap and a restart are gaps too:
@@ -11,7 +11,7 @@ package org.highwater.traffic.export;
  * the ways that were expected is a gap, once, since a loss just before a message of another size
  * looks the same.
  */
-final class FlowSequence {
+public final class FlowSequence {
   private static final int ALL_WAYS = 0b11111;
 
   private static final int STANDARD_WAYS = 0b0011;
@@ -46,11 +46,11 @@ final class FlowSequence {
   private long headerUptimeMs;
 
   /** Whether this datagram is the next, and no number has come twice, as from two exporters. */
-  boolean isNextDatagram(int sequence) {
+  public boolean isNextDatagram(int sequence) {
     return known && !repeated && sequence == last + 1;
   }
 
-  boolean followsDatagram(int sequence) {
+  public boolean followsDatagram(int sequence) {
     int behind = highest - sequence;
     if (known && behind >= 0 && behind < Long.SIZE) {
       repeated |= (received >>> behind & 1) != 0;
@@ -69,7 +69,7 @@ final class FlowSequence {
    * Before {@link #followsRecords}: the most records that can be missing ahead of this message, by
    * any way of counting. Not positive if the sequence has not moved forward by a gap.
    */
-  int mostMissing(int sequence, int flows) {
+  public int mostMissing(int sequence, int flows) {
     return forgotten ? 0 : sequence - last - Math.min(lastFlows, flows);
   }
 
@@ -78,7 +78,7 @@ final class FlowSequence {
    * falls back too, but not far, and it is stamped no later than the one before. An uptime that
    * wraps leaves the numbers in sequence. A new run may also begin at a random number.
    */
-  boolean beginsAgain(int sequence, long exportSeconds, long uptimeMs) {
+  public boolean beginsAgain(int sequence, long exportSeconds, long uptimeMs) {
     int step = sequence - headerSequence;
     boolean wrapped = step >= 0 && step < MOST_RECORDS;
     boolean fellFar = !wrapped && Integer.compareUnsigned(sequence, headerSequence >>> 1) < 0;
@@ -98,7 +98,7 @@ final class FlowSequence {
    * a message's own records, or the last could not be read, only a step that no message could fill
    * shows that.
    */
-  boolean maySkip(int sequence, int messageBytes) {
+  public boolean maySkip(int sequence, int messageBytes) {
     int step = sequence - last;
     int mostRecords = Math.max(lastMessageBytes, messageBytes);
     lastMessageBytes = messageBytes;
@@ -109,23 +109,23 @@ final class FlowSequence {
     } else if ((believedWays() & OWN_RECORD_WAYS) != 0) {
       return step < 0 || step > messageBytes;
     }
-    return step != lastFlows
-        && step != lastFlows + lastOptions
-        && step != lastFlows + lastOptions + lastTemplates;
+    return (believedWays() & waysByLast(step)) == 0;
+  }
+
+  /** Those of the ways that leave out a message's own records which agree with this step. */
+  private int waysByLast(int step) {
+    return (step == lastFlows + lastOptions ? 1 : 0)
+        | (step == lastFlows ? 2 : 0)
+        | (step == lastFlows + lastOptions + lastTemplates ? 16 : 0);
   }
 
   private int believedWays() {
     return (ways & expectedWays) != 0 ? ways & expectedWays : ways;
   }
 
-  boolean followsRecords(int sequence, int flows, int options, int templates) {
+  public boolean followsRecords(int sequence, int flows, int options, int templates) {
     int step = sequence - last;
-    int agreeing =
-        (step == lastFlows + lastOptions ? 1 : 0)
-            | (step == lastFlows ? 2 : 0)
-            | (step == flows + options ? 4 : 0)
-            | (step == flows ? 8 : 0)
-            | (step == lastFlows + lastOptions + lastTemplates ? 16 : 0);
+    int agreeing = waysByLast(step) | (step == flows + options ? 4 : 0) | (step == flows ? 8 : 0);
     boolean follows = !forgotten;
     if (known && !forgotten) {
       follows = (believedWays() & agreeing) != 0;
@@ -142,12 +142,12 @@ final class FlowSequence {
   }
 
   /** The exporter is known to include a message's own records. */
-  void expectOwnRecords() {
+  public void expectOwnRecords() {
     expectedWays = ALL_WAYS & ~STANDARD_WAYS;
   }
 
   /** After a message whose records could not be counted, any number may be missing. */
-  void forget() {
+  public void forget() {
     forgotten = true;
   }
 }
