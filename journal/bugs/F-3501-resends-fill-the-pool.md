@@ -23,3 +23,5 @@ It then passed three times of three on cores of its own, twice on four and once 
 
 One way to that is now closed, by reading. Late frames may not take the last eighth of the pool, but their rows could take all of it, and they are several times as large. Up to six merges decoded at once, and rows are freed only when a merge's last task has ended, which on starved cores takes long. In a run on busy cores that passed, one pool held 143 of its 168 MB.
 Beyond half of the pool, only the oldest merge of the past is now decoded. `DecoderTest.beyondHalfOfThePoolOnlyThePresentAndTheOldestMergeGetRows` fails without that. It slows a backlog only while the pool is that full.
+
+With that change the tester's case ran twice, without its control. It passed on cores that a build kept 99% busy, and no pool held over 124 MB. It **failed** beside three runs of the simulation on the same four cores: five of eight first answers lacked switches. The coordinators then took over 30 s to start, so those were their first answers, and no pool was full. The bug stays open for that, with no marked test.

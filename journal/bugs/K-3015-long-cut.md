@@ -20,7 +20,7 @@ The log has two watermarks. An epoch is *settled* at the very moment at which it
 
 A dead switch must not cost a living one its room. So an epoch that is settled and that nobody is sending is worth least of all, and `Backfill` drops it as soon as the report files have used half of their room or the pool is crowded. If its switch does return, it is pulled from all switches like any other.
 
-A restart renews the claims, so the leader also keeps the two watermarks within 120 epochs of each other. Before the upgrade is finished they are one. If no finished epoch has an answer yet, a restarted leader cannot tell which switches have ever run, and waits only the 90 s.
+A restart renews the claims, so the leader also keeps the two watermarks within 120 epochs of each other. Before the upgrade is finished they are one. If no finished epoch has an answer yet, a restarted leader cannot tell which switches have ever run, and waits only the 90 s. At first a restarted leader judged who had left by the last *finished* epoch. A switch that was dead for minutes then looked cut off with any coordinator that was down, and held series up for ten minutes. A test showed that, and it now goes by the last settled one.
 
 | option, only reasoned | why not |
 | --- | --- |

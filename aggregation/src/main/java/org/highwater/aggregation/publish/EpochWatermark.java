@@ -1,5 +1,7 @@
 package org.highwater.aggregation.publish;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -216,23 +218,39 @@ public final class EpochWatermark {
     return DeviceSet.EMPTY;
   }
 
+  /** A new set of the switches that had left before the first unsettled epoch, if answers tell. */
+  public BitSet absentWhenSettled(Catalog catalog) {
+    return requireNonNullElseGet(absentIn(log.settledBelowEpoch() - 1, catalog), BitSet::new);
+  }
+
+  /** A new set of those that answers show to have reported lately, or at the window's start. */
+  public BitSet knownToReport(Catalog catalog) {
+    BitSet known = new BitSet();
+    for (long first : List.of(log.finalizedBelowEpoch(), log.settledBelowEpoch())) {
+      BitSet absent = absentIn(first - 1, catalog);
+      if (absent != null) {
+        catalog.enrolled().stream().filter(id -> !absent.get(id)).forEach(known::set);
+      }
+    }
+    return known;
+  }
+
   /**
-   * A new set of the enrolled switches that are in neither one query's answer of the last finished
-   * epoch nor any of the next. It is null if no answer tells. Reads the disk.
+   * A new set of the enrolled switches that are in neither one query's answer of a closed epoch nor
+   * any of the next. It is null if no answer tells. Reads the disk.
    */
-  public @Nullable BitSet absentAtTheWindowsStart(Catalog catalog) {
-    long finished = log.finalizedBelowEpoch() - 1;
+  private @Nullable BitSet absentIn(long epoch, Catalog catalog) {
     BitSet absent = null;
-    for (PlannedQuery query : catalog.plan().activeIn(finished)) {
+    for (PlannedQuery query : catalog.plan().activeIn(epoch)) {
       Answer answer;
       for (int revision = 0;
-          (answer = log.answer(query.number(), finished, revision)) != null;
+          (answer = log.answer(query.number(), epoch, revision)) != null;
           revision++) {
         absent = absent == null ? catalog.enrolled().toBitSet() : absent;
         absent.andNot(answer.contributorsOfLastEpoch().toBitSet());
       }
       if (absent != null) {
-        absent.andNot(contributors(catalog, finished + 1));
+        absent.andNot(contributors(catalog, epoch + 1));
         return absent;
       }
     }

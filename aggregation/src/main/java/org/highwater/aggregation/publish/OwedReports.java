@@ -13,7 +13,6 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.Debts;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which reports each switch still owes. No other class judges that. Each switch tells its
@@ -55,7 +54,7 @@ public final class OwedReports {
     /** The coordinators that went out of reach at about the time when its switches fell silent. */
     final Set<String> lostWith = new HashSet<>();
 
-    /** Whether its switches had left before the first unfinished epoch. */
+    /** Whether its switches had left before the first unsettled epoch. */
     boolean wasAbsent;
 
     /**
@@ -64,7 +63,7 @@ public final class OwedReports {
      */
     boolean wasInTime;
 
-    /** False if nothing shows that its switches have ever reported. */
+    /** False if nothing shows that its switches have reported since the last finished epoch. */
     boolean isKnown = true;
 
     /** Whether its home has spoken since. */
@@ -82,7 +81,7 @@ public final class OwedReports {
     }
 
     boolean isOver() {
-      return (isKnown && !wasAbsent) ? silenceMs > Epochs.LONGEST_CLAIM_MS : isOverdue();
+      return isKnown ? silenceMs > Epochs.LONGEST_CLAIM_MS : isOverdue();
     }
 
     boolean isHeard() {
@@ -100,21 +99,28 @@ public final class OwedReports {
    * A node that has just started does not know who left while it was away, so every switch may owe
    * every unfinished epoch.
    *
-   * @param absent those that had left before the first of these, and so with no coordinator that is
-   *     out of reach now; null if no answer tells
+   * @param absent those that had left before the first unsettled epoch, and so with no coordinator
+   *     that is out of reach now
+   * @param known those that an answer shows to have reported since the last finished epoch. Only
+   *     they are awaited once they are overdue
    * @param mayOwe false if no query has wanted a report yet
    */
-  public void presume(BitSet enrolled, @Nullable BitSet absent, long currentEpoch, boolean mayOwe) {
-    BitSet present = (BitSet) enrolled.clone();
-    BitSet left = absent == null ? new BitSet() : absent;
-    present.andNot(left);
-    for (BitSet switches : List.of(present, left)) {
-      Debt debt = new Debt("", switches, mayOwe ? currentEpoch : Long.MIN_VALUE, Long.MIN_VALUE);
-      debt.isSuperseded = true;
-      debt.isKnown = absent != null;
-      debts.add(debt);
+  public void presume(
+      BitSet enrolled, BitSet absent, BitSet known, long currentEpoch, boolean mayOwe) {
+    for (boolean wasAbsent : List.of(false, true)) {
+      for (boolean isKnown : List.of(false, true)) {
+        BitSet switches = new BitSet();
+        enrolled.stream()
+            .filter(id -> absent.get(id) == wasAbsent && known.get(id) == isKnown)
+            .forEach(switches::set);
+        Debt debt = new Debt("", switches, mayOwe ? currentEpoch : Long.MIN_VALUE, Long.MIN_VALUE);
+        debt.isSuperseded = true;
+        debt.wasAbsent = wasAbsent;
+        debt.isKnown = isKnown;
+        debts.add(debt);
+      }
     }
-    debts.getLast().wasAbsent = true;
+    debts.removeIf(debt -> debt.switches.isEmpty());
   }
 
   /** Takes a home's statement of all the switches that it hears. */

@@ -476,7 +476,8 @@ public final class ReportNode {
         timeMemory.recall().ifPresent(time::hearCarried);
         owed.presume(
             catalog.enrolled().toBitSet(),
-            watermark.absentAtTheWindowsStart(catalog),
+            watermark.absentWhenSettled(catalog),
+            watermark.knownToReport(catalog),
             currentEpoch(),
             !catalog.plan().queries().isEmpty());
         followLog();

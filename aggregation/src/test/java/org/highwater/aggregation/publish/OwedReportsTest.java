@@ -54,7 +54,7 @@ class OwedReportsTest {
 
   @Test
   void aClaimThatRestartsRenewStaysWithinTenMinutesOfTheSettledEpochs() {
-    owed.presume(enrolled, new BitSet(), 1_000, true);
+    owed.presume(enrolled, new BitSet(), enrolled, 1_000, true);
 
     assertThat(owed.firstUnfinished(UNFINISHED, 990)).isEqualTo(870);
   }
@@ -70,7 +70,7 @@ class OwedReportsTest {
 
   @Test
   void aSwitchThatMayNeverHaveRunKeepsNoSettledEpochOpen() {
-    owed.presume(enrolled, null, PRESENT, true);
+    owed.presume(enrolled, new BitSet(), new BitSet(), PRESENT, true);
 
     work(Epochs.LONGEST_CUT_MS + 1_000);
 
@@ -163,7 +163,7 @@ class OwedReportsTest {
 
   @Test
   void aNodeThatHasJustStartedTakesEveryUnheardSwitchToOweEveryUnfinishedEpoch() {
-    owed.presume(switches("0-1"), new BitSet(), PRESENT, true);
+    owed.presume(switches("0-1"), new BitSet(), enrolled, PRESENT, true);
 
     work(60_000);
     assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(UNFINISHED);
@@ -174,7 +174,7 @@ class OwedReportsTest {
 
   @Test
   void beforeTheFirstQueryAnUnheardSwitchOwesNothing() {
-    owed.presume(switches("0-1"), new BitSet(), PRESENT, false);
+    owed.presume(switches("0-1"), new BitSet(), enrolled, PRESENT, false);
 
     work(1_000);
 

@@ -1341,6 +1341,22 @@ class OutagesTest {
   }
 
   @Test
+  void aRestartBesideADeadCoordinatorLosesNothingOfALongCutAndDelaysNoSeries() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH + 2));
+    cutOffUntil(0, Epochs.startMs(EPOCH + 60));
+    timeline.runUntil(Epochs.startMs(EPOCH + 30));
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
+    cluster.coordinatorHosts().subList(0, 2).forEach(Host::start);
+
+    timeline.runUntil(Epochs.startMs(EPOCH + 30) + 110_000);
+    assertThat(cluster.coordinators.subList(0, 2)).allMatch(each -> each.hasSettled(EPOCH + 30));
+    timeline.runUntil(Epochs.startMs(EPOCH + 70));
+    assertThat(missingFrom(EPOCH + 2, EPOCH + 60)).isEmpty();
+  }
+
+  @Test
   void aRestartBesideALongDeadSwitchAndADeadCoordinatorKeepsNoEpochUnsettledForLonger() {
     start(Scenario.STANDARD);
     submit("src_ip");
