@@ -41,7 +41,7 @@ class CreditSchedulerTest {
   private void ask(long epoch, long trafficBytes, long wholeBytes) {
     Identity identity =
         new Identity(Identity.Role.SWITCH, "switch-" + asking.size(), BigInteger.ONE);
-    SwitchSession session = new SwitchSession(null, identity, 0);
+    SwitchSession session = new SwitchSession(new IdleConnection(), identity, 0);
     session.request =
         CreditRequest.newBuilder()
             .setEpoch(epoch)

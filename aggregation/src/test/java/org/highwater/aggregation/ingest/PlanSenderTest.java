@@ -167,7 +167,7 @@ class PlanSenderTest {
     sender.advanceWatermark(10_000);
     for (int id = 0; id < SWITCHES; id++) {
       Identity identity = new Identity(Identity.Role.SWITCH, "switch-" + id, BigInteger.ONE);
-      sessions.add(new SwitchSession(null, identity, 0));
+      sessions.add(new SwitchSession(new IdleConnection(), identity, 0));
       hear(sessions.get(id), 0);
     }
   }

@@ -82,7 +82,7 @@ class SessionTableTest {
 
   private SwitchSession add(int device) {
     Identity identity = new Identity(Identity.Role.SWITCH, "switch-" + device, BigInteger.ONE);
-    SwitchSession session = new SwitchSession(null, identity, 0);
+    SwitchSession session = new SwitchSession(new IdleConnection(), identity, 0);
     table.add(session);
     return session;
   }

@@ -51,7 +51,7 @@ class SharedTuningTest {
 
   private static SwitchSession session() {
     return new SwitchSession(
-        null, new Identity(Identity.Role.SWITCH, "switch-1", BigInteger.ONE), 0);
+        new IdleConnection(), new Identity(Identity.Role.SWITCH, "switch-1", BigInteger.ONE), 0);
   }
 
   private static Tuning tuning(int measurements, int code) {
