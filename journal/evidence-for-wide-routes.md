@@ -70,4 +70,4 @@ Three things are still as the remaining rules say. A carpet on a /24 drops its /
 `WideRoutesTest` has each known case, most of them beside a carpet that must be dropped in time. `RandomFloodsTest` plays random floods, rules, windows, late routers, deaths, outages and restarts through the real state and outboxes, and holds every route to the true traffic.
 It passed 300 seeds, and CI plays 40. Five checks were taken out in turn: the unlisted host, the listed hosts, the awaited switch, the same reports, and `--for`. `WideRoutesTest` noticed each, and the 40 seeds all but the fourth. Its answers are made up, with random errors inside their bounds.
 
-`RandomRuleChangesTest` pauses, removes and cancels rules with random windows, filters and thresholds during floods. Before the last change 20 of its 40 seeds failed. It edits no query.
+`RandomRuleChangesTest` pauses, removes and cancels rules with random windows, filters and thresholds during floods. Before the last change 20 of its 40 seeds failed. It edits no query. Both tests have passed 300 seeds since.

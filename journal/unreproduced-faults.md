@@ -4,15 +4,11 @@ A model that had not written the code read the docs and journal of `43ab4b1a`, a
 
 | id | class | what happens | source |
 | --- | --- | --- | --- |
-| K-205 | loss | After a failover an early alert was resolved in mid-flood. Said to be fixed, but "no run followed that commit" | journal/runs/promises-after-the-redesigns.md |
 | K-208 | time | A recorded kestrel storm with two killed collapsed: 29% ok, no switches, 3,852 answers not come. No logs; cause guessed | journal/runs/toward-the-targets.md |
 | K-209 | time | The soak failed: an answer waited 13.2 s, 136 were no_data, a coordinator took 440 s to catch up (put down to R-10) | journal/runs/soak.md |
 | K-210 | time | lab/overload passes in no run, "a regression is not ruled out"; narrow-links 3.5 5 is late with no fault (beside K-44, K-3) | journal/runs/fault-tests-of-the-report-path.md |
 | K-212 | time | With a 4 MB socket buffer, the new listener loses more datagrams than the old. Cause unknown | journal/many-routers.md |
 | K-213 | time | At full size six first answers had no switch, and one took 4.2 s (likely R-10) | journal/switch-process.md |
-| K-214 | other | With thresholds by label, large customers crowd out a small one's early notice (P129) | docs/early-notices.md; journal/early-notices.md |
-| K-215 | other | Under faults, 8 of 20 floods had no alert by their end, in a run that "passed" | journal/runs/promises-on-the-new-paths.md, `notices` |
-| K-216 | other | After all coordinators are killed, an early alert is sent again with a start 5 s later; the recorder was loosened and no longer sees it | the same, finding 4 and change 1 |
 | K-220 | other | A full link sends 278 to 410 kB where 190 are reserved, and one epoch in six needs 4,000 more counters. Both untraced | journal/the-mix-on-full-links.md |
 | K-221 | other | With 20,000 switches, answers are degraded because local thresholds dropped too much. Untraced | journal/twenty-thousand-switches.md |
 | K-223 | test | `send-buffer` fails its own premise, so P42 is untested; 15 kinds of run, among them `mitigation` and all with five coordinators, gave no verdict on the new code | journal/runs/promises-on-the-new-paths.md |

@@ -4,8 +4,8 @@ A model that worked as an operator added rules to 488 sums, and 36 got notices, 
 
 ## Fix
 
-A rule states `gets_early_notices`. `alert list` has the column `EARLY`, and the console says "early notice" in place of the rule's wait. The budget is unchanged, and the status, which lists no rules, does not show it. The fix costs nothing.
+A rule states `gets_early_notices`. `alert list` has the column `EARLY`, and the console says "early notice" in place of the rule's wait. `status` counts the rules on keys that get none, as `rules_without_early_notices`, and points to that list. The budget is unchanged. The count costs one lookup for each rule.
 
 ## Test
 
-`AlertDeliveryTest.aRuleSaysWhetherItGetsEarlyNotices` checks the field. No test reads the column or the console's cell.
+`AlertDeliveryTest.aRuleSaysWhetherItGetsEarlyNotices` checks both fields. No test reads the column, the line of `status` or the console's cell.

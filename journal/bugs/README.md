@@ -753,6 +753,10 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-5411](A-5411-a-network-between-two-edits.md). `apply` dropped a /16 between the edits of two thresholds
 - [A-5412](A-5412-a-filter-skips-the-wait.md). A carpet on one /24 dropped its /16 if the /24s had a filter and a longer window
 - [A-5413](A-5413-a-failover-loses-a-withdrawal.md). A withdrawal was lost in a failover while `mitigate` did not reply
+- [K-205](K-205-an-early-alert-resolved-in-mid-flood.md). After a failover an early alert was resolved in mid-flood
+- [K-214](K-214-large-customers-crowd-out-a-notice.md). Large customers crowd out a small one's early notice (open)
+- [K-215](K-215-floods-without-alerts-under-faults.md). Under faults, 8 of 20 floods had no alert by their end
+- [K-216](K-216-an-early-lease-starts-again.md). An early alert is sent again with a later start (open)
 - [A-3412](A-3412-incident-approves-the-prefix.md). Approving a host's incident also dropped its /24
 - [K-3002](K-3002-share-fires-for-a-bystander.md). An alert on a share fired for a bystander as traffic moved to a late router
 - [K-3044](K-3044-rules-without-early-notices.md). Nothing showed which rules get early notices

@@ -83,6 +83,12 @@ public final class StatusCommand extends RemoteCommand {
             Column.amount("MEASURED", "measured"),
             Column.text("UNIT", "unit")),
         "");
+    long withoutNotices = status.path("rules_without_early_notices").asLong();
+    if (withoutNotices > 0) {
+      output.say(
+          "\n%s no early notices: see 'highwater alert list'."
+              .formatted(Figures.count(withoutNotices, "alert rule gets", "alert rules get")));
+    }
     String delayed = status.at("/answers/delayed_by_exports").asText();
     if (!concerns.isEmpty()) {
       output.say("\n! " + String.join("\n! ", concerns));

@@ -1956,6 +1956,7 @@ components:
         plan_version: {type: integer}
         standing_queries: {type: integer}
         firing_alerts: {type: integer}
+        rules_without_early_notices: {type: integer, description: Standing rules on keys that fire only on answers.}
         switches:
           type: object
           properties:

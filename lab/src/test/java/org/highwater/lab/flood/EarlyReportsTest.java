@@ -37,6 +37,7 @@ import org.highwater.language.QueryText;
 import org.highwater.traffic.InputQuality;
 import org.highwater.wire.message.EarlyReport;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Real meters' early reports, handed to a real detector. */
 class EarlyReportsTest {
@@ -205,6 +206,36 @@ class EarlyReportsTest {
     assertThat((double) bytes)
         .isLessThanOrEqualTo(settings.mostReports() * (4 + EarlySettings.REPORT_BYTES));
     assertThat(meter.stats().getCountersPeak()).isBetween(settings.counters(), Budgets.COUNTERS);
+    assertThat(notices).extracting(EarlyNotice::key).containsExactly(List.of(VICTIM));
+  }
+
+  @Test
+  void aSmallCustomersFloodIsNoticedBesideAFewLargeCustomers() {
+    assertASmallCustomersFloodIsNoticedBeside(20);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-214: with thresholds by label, large customers crowd out a small one's notice",
+      withExceptions = AssertionError.class)
+  void aSmallCustomersFloodIsNoticedBesideManyLargeCustomers() {
+    assertASmallCustomersFloodIsNoticedBeside(1_500);
+  }
+
+  /** The others have a twentieth of their own limit each, and the flood three times its own. */
+  private void assertASmallCustomersFloodIsNoticedBeside(int largeHosts) {
+    ask("SELECT dst_ip HAVING SUM(packets) > dst_ip@customers.limit ELSE 10000 WITHIN 10% EARLY");
+    Meter meter = meter(0);
+    for (int step = 0; step < 50; step++, nowMs += 100) {
+      for (int host = 1; host <= largeHosts; host++) {
+        see(meter, "2001:db8::" + Integer.toHexString(host), 100);
+      }
+      see(meter, VICTIM, 60);
+      EarlyReport report = meter.early().report(nowMs, InputQuality.EXACT);
+      if (report != null) {
+        detector.hearSwitch(report);
+      }
+    }
     assertThat(notices).extracting(EarlyNotice::key).containsExactly(List.of(VICTIM));
   }
 

@@ -182,17 +182,7 @@ final class Alerts {
             .put("next_epoch", progress.getNextEpoch())
             .put("firing", AlertState.firingIn(progress).size())
             .put("queued", AlertQueues.lengthOf(backend.state().alerts().queueOf(rule)));
-    json.put(
-        "gets_early_notices",
-        standing
-            && rule.getOnKeys()
-            && rule.getForEpochs() <= 1
-            && backend
-                .state()
-                .queries()
-                .find(rule.getQuery())
-                .filter(query -> query.planned().givesNotices())
-                .isPresent());
+    json.put("gets_early_notices", getsEarlyNotices(backend, rule));
     List<String> objections = backend.routeRules().objectionsTo(rule);
     if (!objections.isEmpty()) {
       json.put("unsafe", String.join(", and ", objections));
@@ -204,5 +194,17 @@ final class Alerts {
     return progress.getDeliveryError().isEmpty()
         ? json
         : json.put("trouble", progress.getDeliveryError());
+  }
+
+  static boolean getsEarlyNotices(Backend backend, AlertRule rule) {
+    return AlertState.isStanding(rule)
+        && rule.getOnKeys()
+        && rule.getForEpochs() <= 1
+        && backend
+            .state()
+            .queries()
+            .find(rule.getQuery())
+            .filter(query -> query.isStanding() && query.planned().givesNotices())
+            .isPresent();
   }
 }

@@ -29,6 +29,7 @@ import org.highwater.core.catalog.Site;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.TokenState;
 import org.highwater.wire.build.Build;
@@ -131,6 +132,7 @@ public final class Health {
                 answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
             .put("unpublished_epochs", unpublishedEpochs(backend))
             .put("firing_alerts", backend.state().alerts().firingCount())
+            .put("rules_without_early_notices", rulesWithoutEarlyNotices(backend))
             .put("plan_version", catalog.plan().version())
             .put("standing_queries", catalog.plan().activeIn(PlannedQuery.STANDING).size());
     List<Fleet.Device> devices = backend.fleet().devices();
@@ -165,6 +167,13 @@ public final class Health {
     return backend.state().tokens().all().stream()
         .filter(token -> token.getExpiresByDefault() && TokenState.isValid(token, nowMs))
         .filter(token -> token.getExpiresAtMs() - nowMs < Duration.ofDays(30).toMillis())
+        .count();
+  }
+
+  private static long rulesWithoutEarlyNotices(Backend backend) {
+    return backend.state().alerts().rules().stream()
+        .filter(rule -> AlertState.isStanding(rule) && rule.getOnKeys())
+        .filter(rule -> !Alerts.getsEarlyNotices(backend, rule))
         .count();
   }
 
