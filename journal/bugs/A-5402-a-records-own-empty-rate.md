@@ -16,6 +16,8 @@ It is an empty statement of the narrowest scope ([the design](../scopes-of-rates
 
 In `RivalRatesTest`, `aRecordsOwnEmptyRateIsNotReplacedByAWiderOne` and the seeded property. `aRecordThatNamesItsSamplerMayLeaveItsOwnRateEmpty` is the healthy case.
 
+The tester's routers were played again on real processes, once, and no answer was wrong. Their controls counted.
+
 ## Cost
 
 A sampled router that leaves the field empty in records which name no sampler needs `all_monitors_sample`.

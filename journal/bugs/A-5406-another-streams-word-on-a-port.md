@@ -16,6 +16,8 @@ A statement that may not give a rate can still contradict one ([the design](../s
 
 `RivalRatesTest.noRecordHasAnotherMonitorsRateAndAPlainRouterCounts`. `anIdleCardsRatesCostAnotherCardNothing` is the healthy case.
 
+The tester's routers were played again on real processes, once, and no answer was wrong. Those with a rate of 100 counted, and that with 0 was `missing`, as was its control.
+
 ## Cost
 
 A port's or card's first rate costs the open epochs that another card has scaled by a different, wider rate. A router that restarts on another source port without a port's former rate is `missing` for three rounds of options, or an hour if only one had been heard.

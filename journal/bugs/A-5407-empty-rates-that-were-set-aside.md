@@ -17,6 +17,8 @@ A sampler that no record has named may be that of a record which names none, so 
 In `RivalRatesTest`, `anEmptyRateIsHeededBesideAnotherOfTheSameScope` and the seeded property. `aRateThatFollowsOnAnotherIsNotItsRival` is the healthy case.
 `RouterSamplersTest.anEmptyRateEndsAPortsOwnOnlyOnceThatIsNoLongerRepeated` demanded that the second router count without any fact. It now states `all_monitors_sample`, and the first test above demands `missing` without it.
 
+The tester's routers were played again on real processes, once, and no answer was wrong. The control with two rates of one scope, whose unsampled records say 1, used to count and is now `missing`: its other records still do not show which of the two is theirs.
+
 ## Cost
 
 A single empty rate amid a scope's others keeps the router `missing` for an hour, without `all_monitors_sample`. A router is `missing` for good if records without a sampler rest on their domain's rate, others name theirs, and an unused sampler has another rate.

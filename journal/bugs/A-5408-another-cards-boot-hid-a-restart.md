@@ -16,7 +16,7 @@ Each boot is under suspicion until it is itself stated again, and a new boot is 
 
 ## Test
 
-`RouterSamplersTest.anotherCardsBootHidesNoRestart`, with and without the restart.
+`RouterSamplersTest.anotherCardsBootHidesNoRestart`, with and without the restart. On real processes the tester's router and its control were both `missing`, in one run.
 
 ## Cost
 
