@@ -18,3 +18,8 @@ Proposed: divide counting among threads by key, as for [K-46](K-46-live-full-lin
 ## Test
 
 `LinkPlansTest.fullLinksCarryTheWholeMix` is marked as expected to fail.
+
+## One seed of `kestrel`
+
+With the seed 735119, `kestrel` admits 482 of the mix, where 0.2.0 admitted 484 and the seed 811203 admits 495. Sixteen of the 18 refusals are for the counters of one switch, from the 449th query on. Each names that switch, and has an offer. The other two are the costliest distinct counts, for the uplink.
+That switch's counters are really reserved in full, so nothing was changed.

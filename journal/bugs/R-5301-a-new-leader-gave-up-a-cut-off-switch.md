@@ -13,7 +13,7 @@ The question is asked when the debt is stated. A debt that was in time then coun
 
 ## Test
 
-`OwedReportsTest.aNodeThatMissedASwitchsLastStatementClaimsWhatTheLogHasNotFinished`. RERUN
+`OwedReportsTest.aNodeThatMissedASwitchsLastStatementClaimsWhatTheLogHasNotFinished`. The finder's case then lost no epoch, in one run.
 
 ## Cost
 
