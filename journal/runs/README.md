@@ -222,3 +222,4 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [A second test of the fixes to plans, lists and backups](second-test-of-saved-data.md)
 - [Owed reports and the handover, tested by a second model](testing-owed-reports-and-the-handover.md)
 - [Recorded kestrel with a dead switch and a lagging one](an-unhealthy-kestrel.md)
+- [Three testers on open epochs, routes and the upgrade](testing-open-epochs-routes-and-the-upgrade.md)
