@@ -906,3 +906,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-5301](R-5301-a-new-leader-gave-up-a-cut-off-switch.md). A follower that had missed the start of a switch's cut gave up its reports as the leader
 - [O-5501](O-5501-old-switches-never-moved-back.md). In a rolling upgrade, switches of 0.2.0 never returned to a restarted coordinator
 - [O-5503](O-5503-an-upgrade-lost-old-switches-backlogs.md). In a half-upgraded fleet, an outage lost the backlogs of the switches of 0.2.0
+- [R-5302](R-5302-a-restart-held-series-for-a-dead-switch.md). Beside a long-dead switch, a restart held every series for another 100 s

@@ -5,7 +5,7 @@ They found 20 bugs. Each showed at least twice, and not with its trigger left ou
 
 | part | finds |
 | --- | --- |
-| the core | [R-5301](../bugs/R-5301-a-new-leader-gave-up-a-cut-off-switch.md), which lost reports, and R-5302, a late point of a series |
+| the core | [R-5301](../bugs/R-5301-a-new-leader-gave-up-a-cut-off-switch.md), which lost reports, and [R-5302](../bugs/R-5302-a-restart-held-series-for-a-dead-switch.md), a late point of a series |
 | alerts, routes and exports | eight wrong routes (A-5401, A-5403, A-5404, A-5409 to A-5413), lost incidents (A-5405), and four wrong answers from scripted routers (A-5402, A-5406 to A-5408) |
 | the operator's tools | two regressions of the rolling upgrade ([O-5501](../bugs/O-5501-old-switches-never-moved-back.md), [O-5503](../bugs/O-5503-an-upgrade-lost-old-switches-backlogs.md)), a standby that was shut out (O-5502), absent points (O-5504), and a misread list (O-5505) |
 

@@ -218,9 +218,18 @@ public final class EpochWatermark {
     return DeviceSet.EMPTY;
   }
 
-  /** A new set of the switches that had left before the first unsettled epoch, if answers tell. */
-  public BitSet absentWhenSettled(Catalog catalog) {
-    return requireNonNullElseGet(absentIn(log.settledBelowEpoch() - 1, catalog), BitSet::new);
+  /**
+   * A new set of the switches that had left before the first unsettled epoch, if answers tell, and
+   * that are in none since.
+   */
+  public BitSet absentWhenSettled(Catalog catalog, long currentEpoch) {
+    long first = log.settledBelowEpoch();
+    BitSet absent = requireNonNullElseGet(absentIn(first - 1, catalog), BitSet::new);
+    long end = Math.min(currentEpoch, first + MAX_EPOCHS);
+    for (long epoch = first + 1; epoch < end && !absent.isEmpty(); epoch++) {
+      absent.andNot(contributors(catalog, epoch));
+    }
+    return absent;
   }
 
   /** A new set of those that answers show to have reported lately, or at the window's start. */

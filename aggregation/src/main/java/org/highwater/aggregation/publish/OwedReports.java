@@ -54,7 +54,7 @@ public final class OwedReports {
     /** The coordinators that went out of reach at about the time when its switches fell silent. */
     final Set<String> lostWith = new HashSet<>();
 
-    /** Whether its switches had left before the first unsettled epoch. */
+    /** Whether its switches had left before the first unsettled epoch, and so were overdue. */
     boolean wasAbsent;
 
     /**
@@ -174,7 +174,7 @@ public final class OwedReports {
    * holds up nothing.
    */
   public long firstOwed(long firstUnfinished) {
-    return firstOwedBy(debt -> !debt.isOverdue(), firstUnfinished);
+    return firstOwedBy(debt -> !debt.isOverdue() && !debt.wasAbsent, firstUnfinished);
   }
 
   /**

@@ -476,7 +476,7 @@ public final class ReportNode {
         timeMemory.recall().ifPresent(time::hearCarried);
         owed.presume(
             catalog.enrolled().toBitSet(),
-            watermark.absentWhenSettled(catalog),
+            watermark.absentWhenSettled(catalog, currentEpoch()),
             watermark.knownToReport(catalog),
             currentEpoch(),
             !catalog.plan().queries().isEmpty());

@@ -69,6 +69,16 @@ class OwedReportsTest {
   }
 
   @Test
+  void aRestartRenewsNoLongDeadSwitchsHoldOnSeriesButKeepsItsEpochsOpen() {
+    owed.presume(enrolled, switches("1"), enrolled, PRESENT, true);
+
+    work(1_000);
+
+    assertThat(owed.firstOwed(UNFINISHED)).isEqualTo(PRESENT);
+    assertThat(owed.firstUnfinished(UNFINISHED, 90)).isEqualTo(UNFINISHED);
+  }
+
+  @Test
   void aSwitchThatMayNeverHaveRunKeepsNoSettledEpochOpen() {
     owed.presume(enrolled, new BitSet(), new BitSet(), PRESENT, true);
 
