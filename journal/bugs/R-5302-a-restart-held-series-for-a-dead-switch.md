@@ -12,7 +12,7 @@ A switch that the last settled epoch lacks, and that is in no answer since, keep
 
 ## Test
 
-`OwedReportsTest.aRestartRenewsNoLongDeadSwitchsHoldOnSeriesButKeepsItsEpochsOpen`. RERUN
+`OwedReportsTest.aRestartRenewsNoLongDeadSwitchsHoldOnSeriesButKeepsItsEpochsOpen`. The finder's case then had its point in time, in one run.
 
 ## Cost
 
