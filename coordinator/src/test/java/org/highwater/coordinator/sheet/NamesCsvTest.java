@@ -226,6 +226,16 @@ class NamesCsvTest {
           first_host,customer,last_host~10.0.0.1,Acme,10.0.0.254  | the 10.0.0.254 in column 3
           2001:db8::,2001:db8::ffff,Acme                          | the 2001:db8::ffff in column 2
           Address,Prefix,Customer~10.0.0.1,24,Acme                | the 24 in column 2
+          Range Start,Range End,Customer~10.9.0.7,-,b~10.0.0.0,10.0.0.255,a | the 10.0.0.255 in column 2
+          Range Start,Range End,Customer~10.9.0.7,10.9.0.0,b~10.0.0.0,10.0.0.9,a | the 10.0.0.9 in column 2
+          Address,Prefix,Customer~10.0.0.0,16,a~10.9.0.7,host,b   | the 16 in column 2
+          Netz,Länge,Kunde~10.0.0.0,16,a~10.9.0.0,244,b           | the 16 in column 2
+          Start,Addresses,Customer~10.9.0.7,1,b~10.0.0.0,768,a    | the 768 in column 2
+          Netz,Anzahl,Customer~10.0.0.0,"65,536",a~10.9.0.7,1,b   | the 65,536 in column 2
+          Netz,Customer,Nutzbar~10.0.0.0,a,254                    | the 254 in column 3
+          Netz,Customer,Ende~10.0.0.0,a,10.0.3.255                | the 10.0.3.255 in column 3
+          Netz,Customer,Ende~2001:db8::,a,2001:db8::ffff          | the 2001:db8::ffff in column 3
+          Netz,Customer,ACL~10.0.0.0,a,0.0.0.255                  | the 0.0.0.255 in column 3
           prefix,customer,Account limit~10.0.0.0/8,a,5G           | line 2: 5G may be a rate, or an amount
           prefix,customer,limit~10.0.0.0/8,a,5G                   | line 2: 5G may be a rate, or an amount
           prefix,customer,Limit (in)~10.0.0.0/8,a,100M            | line 2: 100M may be a rate, or an amount
@@ -235,6 +245,20 @@ class NamesCsvTest {
   void aFileWithTwoReadingsIsRefusedWithBoth(String lines, String message) {
     assertThatThrownBy(() -> open(lines.replace('~', '\n')).limits(note -> {}))
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aRangeIsFoundBelowAnyNumberOfHosts() {
+    String hosts = "10.9.0.7,,b\n".repeat(1_000);
+    assertThatThrownBy(() -> open("Von,Bis,Customer\n" + hosts + "10.0.0.0,10.0.0.255,a\n"))
+        .hasMessageContaining("line 1002: 10.0.0.0 may be one address");
+  }
+
+  @Test
+  void aNumberThatFitsItsAddressByChanceIsNoExtent() throws IOException {
+    assertThat(
+            open("Prefix,VLAN,Customer\n10.0.0.8,8,a\n10.0.0.9,100,b\n10.0.0.10,200,c\n").names(3))
+        .hasSize(3);
   }
 
   @ParameterizedTest
