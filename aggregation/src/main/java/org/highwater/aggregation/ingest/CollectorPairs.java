@@ -1,11 +1,24 @@
 package org.highwater.aggregation.ingest;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.SwitchSets;
+import org.highwater.wire.message.OutdatedCollectors;
+import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.Software;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CollectorPairs {
   private final Int2ObjectMap<SwitchSession> bySlot = new Int2ObjectOpenHashMap<>();
+  private final Set<SwitchSession> outdated = new LinkedHashSet<>();
   private final Incarnations incarnations;
   private final Clock clock;
   private final LongSupplier clusterTimeMs;
@@ -31,11 +45,45 @@ final class CollectorPairs {
 
   /** Returns the session that it displaces, if any. */
   @Nullable SwitchSession add(SwitchSession session) {
+    if (session.connection.wireVersion() < WireVersion.newest()) {
+      outdated.add(session);
+    }
     return bySlot.put(Incarnations.slotOf(session.identity), session);
   }
 
   void remove(SwitchSession session) {
     bySlot.remove(Incarnations.slotOf(session.identity), session);
+    outdated.remove(session);
+  }
+
+  /** Names the collectors at home here that finalizing an upgrade would shut out. */
+  void describe(PeerHeartbeat.Builder heartbeat) {
+    Map<Software, List<SwitchSession>> byBuild = new LinkedHashMap<>();
+    for (SwitchSession session : outdated) {
+      if (session.isHome() && session.isHeard(clock.monotonicMs())) {
+        Software build =
+            Software.newBuilder()
+                .setVersion(session.version)
+                .setWireVersion(session.connection.wireVersion())
+                .build();
+        byBuild.computeIfAbsent(build, _ -> new ArrayList<>()).add(session);
+      }
+    }
+    byBuild.forEach(
+        (build, sessions) ->
+            heartbeat.addOutdated(
+                OutdatedCollectors.newBuilder()
+                    .setSoftware(build)
+                    .setFirst(switchesOf(sessions, false))
+                    .setStandby(switchesOf(sessions, true))));
+  }
+
+  private static ByteString switchesOf(List<SwitchSession> sessions, boolean standbys) {
+    BitSet switches = new BitSet();
+    sessions.stream()
+        .filter(session -> session.identity.isStandbyCollector() == standbys)
+        .forEach(session -> switches.set(session.device));
+    return SwitchSets.write(switches);
   }
 
   /**

@@ -33,6 +33,7 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.NodeVersion;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.flow.InputSampling;
@@ -64,6 +65,7 @@ import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -506,6 +508,7 @@ public final class Ingest implements Connection.Listener {
         .setBehind(SwitchSets.write(table.behind(now)))
         .addAllIncarnations(incarnations.takeNews(now));
     secondBest.describe(heartbeat);
+    pairs.describe(heartbeat);
   }
 
   /**
@@ -760,6 +763,12 @@ public final class Ingest implements Connection.Listener {
     }
     if (message.hasStats()) {
       TrafficStatsCodec.check(message.getStats());
+      if (session.connection.wireVersion() < WireVersion.newest()) {
+        session.version =
+            NodeVersion.told(message.getStats().getSoftware().getVersion(), 0)
+                .map(NodeVersion::version)
+                .orElse(session.version);
+      }
       if (pairs.tellsProgress(session, message.getStats().getEpoch())) {
         tuner.onStats(session.device, message.getStats());
       }

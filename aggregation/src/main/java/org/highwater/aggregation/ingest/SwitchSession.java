@@ -35,6 +35,9 @@ final class SwitchSession {
   /** Null until the switch has said who it is. */
   @Nullable SwitchStatus status;
 
+  /** As its statistics last named it. */
+  String version = "unknown";
+
   /** In the list of all sessions. */
   int place;
 

@@ -33,6 +33,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
+import org.highwater.wire.message.OutdatedCollectors;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
@@ -73,6 +74,7 @@ final class FleetRegistry implements Fleet {
   private final Map<String, Told> lastBehind = new HashMap<>();
   private BitSet behind = new BitSet();
   private final Map<String, Told> homes = new ConcurrentHashMap<>();
+  private final Map<String, List<OutdatedCollectors>> outdated = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
 
   /**
@@ -118,6 +120,7 @@ final class FleetRegistry implements Fleet {
         askAtMs = Long.MIN_VALUE;
       }
       Told atHome = Told.of(heartbeat.getSwitches(), before, now);
+      outdated.put(coordinator, heartbeat.getOutdatedList());
       homes.put(coordinator, atHome);
       delivery.hear(coordinator, atHome.switches(), heartbeat);
       slow.hear(coordinator, heartbeat);
@@ -297,10 +300,15 @@ final class FleetRegistry implements Fleet {
 
   /** The switches whose home it is. Not a copy. */
   BitSet switchesAt(String coordinator) {
+    Told last = toldLatelyBy(coordinator);
+    return last == null ? new BitSet() : last.switches();
+  }
+
+  private @Nullable Told toldLatelyBy(String coordinator) {
     Told last = homes.get(coordinator);
     return last == null || clock.monotonicMs() - last.heardMs() > TimeBudget.EXPIRY_MS
-        ? new BitSet()
-        : last.switches();
+        ? null
+        : last;
   }
 
   @Override
@@ -340,6 +348,23 @@ final class FleetRegistry implements Fleet {
   @Override
   public Optional<NodeVersion> versionOfSwitch(int id) {
     return versionOf(recentStats.of(id).newest().getSoftware());
+  }
+
+  @Override
+  public List<Collectors> outdatedCollectors() {
+    return outdated.entrySet().stream()
+        .filter(home -> toldLatelyBy(home.getKey()) != null)
+        .flatMap(home -> home.getValue().stream())
+        .flatMap(
+            told ->
+                versionOf(told.getSoftware()).stream()
+                    .map(
+                        build ->
+                            new Collectors(
+                                build,
+                                DeviceSet.copyOf(SwitchSets.read(told.getFirst())),
+                                DeviceSet.copyOf(SwitchSets.read(told.getStandby())))))
+        .toList();
   }
 
   @Override

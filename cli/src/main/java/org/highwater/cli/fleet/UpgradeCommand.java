@@ -76,6 +76,12 @@ public final class UpgradeCommand {
             .valueStream()
             .map(JsonNode::asText)
             .collect(Collectors.joining(","));
-    return nodes.<ObjectNode>deepCopy().put("coordinators", names);
+    String standbys = nodes.path("standby_collectors").asText();
+    String switches =
+        nodes.path("switches").asText() + (standbys.isEmpty() ? "" : " standbys of " + standbys);
+    return nodes
+        .<ObjectNode>deepCopy()
+        .put("coordinators", names)
+        .put("switches", switches.strip());
   }
 }

@@ -44,6 +44,7 @@ final class StillFleet implements Fleet {
   /** If it is set, it stands in for the two idle switches. */
   volatile Supplier<List<Device>> devices;
 
+  volatile List<Collectors> outdated = List.of();
   volatile DeviceSet slow = DeviceSet.EMPTY;
   volatile boolean hasHeardSwitchClocks = true;
   volatile long fewSwitchesAheadMs;
@@ -52,6 +53,11 @@ final class StillFleet implements Fleet {
   @Override
   public long firstRevisableEpoch() {
     return Math.min(heldEpoch, Epochs.at(nowMs) - revisableEpochs());
+  }
+
+  @Override
+  public List<Collectors> outdatedCollectors() {
+    return outdated;
   }
 
   @Override

@@ -5,8 +5,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.config.ApiConfig;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.MembershipState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.SavedCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +50,22 @@ abstract class TwoNodes {
   void stop() throws IOException {
     a.close();
     b.close();
+  }
+
+  /** The only node of another cluster, which has yet to finalize its upgrade from 0.2.0. */
+  Node beforeFinalize(String folder) throws IOException {
+    Form.Builder form =
+        Form.newBuilder()
+            .setUnixMs(fleet.nowMs)
+            .setAdminTokenSha256(Secrets.sha256(Node.ADMIN))
+            .setCluster(
+                SavedCluster.newBuilder()
+                    .setEnrolled("0-15")
+                    .addMembers(
+                        MembershipState.saved(a.backend.config().coordinators().getFirst())));
+    List<byte[]> committed = new ArrayList<>();
+    committed.add(Command.newBuilder().setForm(form).build().toByteArray());
+    return new Node(directory.resolve(folder), "a", committed, fleet, PLAIN);
   }
 
   void passEpochs(int count) {

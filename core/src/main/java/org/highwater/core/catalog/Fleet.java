@@ -118,6 +118,14 @@ public interface Fleet {
     return Optional.empty();
   }
 
+  /** The switches whose first collectors run one build, and those whose standbys do. */
+  record Collectors(NodeVersion build, DeviceSet first, DeviceSet standby) {}
+
+  /** The connected collectors that lack the newest wire version. A build may come several times. */
+  default List<Collectors> outdatedCollectors() {
+    return List.of();
+  }
+
   /** The nearest site that the switch last named. Empty if it has named none. */
   default String siteOfSwitch(int id) {
     return "";

@@ -26,17 +26,20 @@ import org.highwater.wire.tls.WireVersion;
 /** Which builds the nodes run, and the step after which they all write a newer wire version. */
 public final class Upgrades {
   /** The nodes that run one build. */
-  private record Nodes(List<String> coordinators, BitSet switches) {
+  private record Nodes(List<String> coordinators, BitSet switches, BitSet standbys) {
     Nodes() {
-      this(new ArrayList<>(), new BitSet());
+      this(new ArrayList<>(), new BitSet(), new BitSet());
     }
 
     boolean isEmpty() {
-      return coordinators.isEmpty() && switches.isEmpty();
+      return coordinators.isEmpty() && switches.isEmpty() && standbys.isEmpty();
     }
 
     ObjectNode view() {
       ObjectNode json = Json.object().put("switches", DeviceSet.copyOf(switches).toString());
+      if (!standbys.isEmpty()) {
+        json.put("standby_collectors", DeviceSet.copyOf(standbys).toString());
+      }
       coordinators.forEach(json.putArray("coordinators")::add);
       return json;
     }
@@ -47,6 +50,13 @@ public final class Upgrades {
       if (!switches.isEmpty()) {
         names.add(
             (switches.cardinality() == 1 ? "switch " : "switches ") + DeviceSet.copyOf(switches));
+      }
+      if (!standbys.isEmpty()) {
+        names.add(
+            (standbys.cardinality() == 1
+                    ? "the standby collector of switch "
+                    : "the standby collectors of switches ")
+                + DeviceSet.copyOf(standbys));
       }
       return String.join(", ", names);
     }
@@ -115,7 +125,7 @@ public final class Upgrades {
             });
     Nodes absent =
         withoutAbsentSwitches
-            ? new Nodes(census.absent().coordinators(), new BitSet())
+            ? new Nodes(census.absent().coordinators(), new BitSet(), new BitSet())
             : census.absent();
     if (!absent.isEmpty()) {
       obstacles.add("Absent: " + absent);
@@ -153,6 +163,11 @@ public final class Upgrades {
                     .running(fleet.versionOfSwitch(id).filter(any -> connected.get(id)))
                     .switches()
                     .set(id));
+    for (Fleet.Collectors outdated : fleet.outdatedCollectors()) {
+      Nodes nodes = census.running(Optional.of(outdated.build()));
+      nodes.switches().or(outdated.first().toBitSet());
+      nodes.standbys().or(outdated.standby().toBitSet());
+    }
     return census;
   }
 
