@@ -22,6 +22,7 @@ import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
 import org.highwater.identity.AuthorityCipher;
 import org.highwater.state.alert.DestinationUrls;
+import org.highwater.state.history.UnnamedSeries;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.message.AlertDestination;
@@ -189,6 +190,6 @@ public final class BackupFile {
         || backup.getCluster().getWireVersion() > WireVersion.newest()) {
       throw new IllegalArgumentException("is in format " + backup.getFormat() + ", not known here");
     }
-    return backup;
+    return UnnamedSeries.presumedIn(backup);
   }
 }

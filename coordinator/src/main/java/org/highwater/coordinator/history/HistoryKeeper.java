@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.catalog.Member;
@@ -261,12 +262,13 @@ public final class HistoryKeeper implements AutoCloseable {
   }
 
   /** Blocks until most voters have all these steps in their files, or for the timeout. */
-  public boolean awaitWrittenByMajority(List<StepId> steps) {
+  public boolean awaitWrittenByMajority(List<StepId> steps, Predicate<String> canConfirm) {
     HistoryPage.Builder page = HistoryPage.newBuilder().setPurpose(HistoryPage.Purpose.WRITTEN);
     byte[] yes = page.build().toByteArray();
     steps.forEach(step -> page.addSteps(StoredStep.newBuilder().setId(step)));
     byte[] request = page.build().toByteArray();
-    Set<String> voters = log.voters();
+    Set<String> able = log.voters().stream().filter(canConfirm).collect(Collectors.toSet());
+    Set<String> voters = able.isEmpty() ? Set.of(name) : able;
     Map<String, CompletableFuture<Boolean>> replies = new HashMap<>();
     for (long startNanos = System.nanoTime();
         System.nanoTime() - startNanos < TIMEOUT.toNanos(); ) {

@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.coordinator.history.Backfill;
 import org.highwater.coordinator.history.HistoryBudget;
 import org.highwater.coordinator.history.RollUps;
@@ -50,6 +51,7 @@ import org.highwater.state.history.HistoryState;
 import org.highwater.state.history.StepFiles;
 import org.highwater.state.history.UnwrittenSteps;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.HistoryPage;
 import org.highwater.state.message.RolledMinute;
@@ -716,6 +718,28 @@ class SeriesTest extends TwoNodes {
     own.checkNext(history, nowMinute);
     assertThat(own.lackingFiles()).isZero();
     assertThat(points(b, 60)).isNotEmpty().isEqualTo(points(a, 60));
+  }
+
+  @ParameterizedTest(name = "it is of 0.2.0: {0}")
+  @ValueSource(booleans = {true, false})
+  void theSeriesOfABackupFromBeforeFinalizeAreAwaitedUntilTheyAreLoaded(boolean namesNone)
+      throws IOException {
+    try (Node old = beforeFinalize("old");
+        Node fresh = beforeFinalize("fresh")) {
+      fresh.log().leader = "another";
+      id = old.send(Node.ADMIN, "POST", "/v1/queries", KEPT).text("id");
+      play(old, 50);
+      Backup.Builder backup = old.backend.state().backup().toBuilder();
+      if (namesNone) {
+        backup.clearSeries().clearNamesSeries();
+      }
+      String file = BackupFile.document(backup.build()).toString();
+      assertThat(fresh.send(Node.ADMIN, "POST", "/v1/restore", file).number("series")).isOne();
+      assertThat(series(fresh, 60, "").status()).isEqualTo(503);
+
+      assertThat(load(fresh, pagesOf(old)).number("awaited")).isZero();
+      assertThat(points(fresh, 60)).isNotEmpty().isEqualTo(points(old, 60));
+    }
   }
 
   @Test

@@ -263,13 +263,17 @@ public final class HistoryState {
             .map(old -> restored(old, queries.apply(old.query()), finalizedBelowEpoch, isFirst))
             .toList();
     restored.forEach(this::put);
+    if (!restored.isEmpty()) {
+      awaited = awaited.only((_, run) -> run.getId() != UnnamedSeries.RUN_ID);
+    }
     switch (page.getPurpose()) {
       case FIRST_PAGE -> await(restored);
-      case LOADED ->
+      // Before an upgrade is finalized no command marks the last page. Steps yet to come get 503.
+      case LOADED, PLAIN ->
           awaited =
               awaited.only((each, run) -> knownUntil(each.getQuery(), run) < run.getEndMinute());
       case GIVEN_UP -> awaited = AwaitedRuns.NONE;
-      case PLAIN, WRITTEN, UNRECOGNIZED -> {}
+      case WRITTEN, UNRECOGNIZED -> {}
     }
   }
 

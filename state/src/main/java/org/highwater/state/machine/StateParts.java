@@ -22,7 +22,6 @@ import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.IncidentArchive;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Tables;
-import org.highwater.wire.tls.WireVersion;
 
 /** The whole of the replicated state. Loading a snapshot replaces this object. */
 final class StateParts {
@@ -307,10 +306,7 @@ final class StateParts {
   }
 
   private Backup backupWithFiringAlerts() {
-    Backup backup =
-        backup().toBuilder()
-            .addAllSeries(cluster.wireVersion() > WireVersion.FIRST ? history.named() : List.of())
-            .build();
+    Backup backup = backup().toBuilder().addAllSeries(history.named()).setNamesSeries(true).build();
     int roomBytes = SizeLimits.MAX_BACKUP_BYTES - backup.getSerializedSize();
     return backup.toBuilder()
         .setAlerts(backup.getAlerts().toBuilder().addAllSent(alerts.unresolved(roomBytes)))

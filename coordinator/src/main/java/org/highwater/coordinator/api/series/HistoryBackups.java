@@ -29,6 +29,7 @@ import org.highwater.state.message.HistoryPage;
 import org.highwater.state.message.SavedSeries;
 import org.highwater.state.message.StepId;
 import org.highwater.state.message.StoredStep;
+import org.highwater.wire.tls.WireVersion;
 
 /**
  * All series as pages of a backup, and back. History may take gigabytes, so it is apart from the
@@ -230,9 +231,21 @@ public final class HistoryBackups {
     } catch (CompletionException e) {
       throw new Problem(Problem.Kind.UNAVAILABLE, "no majority has confirmed this page");
     }
-    if (!backend.history().awaitWrittenByMajority(steps.stream().map(StoredStep::getId).toList())) {
+    if (!backend
+        .history()
+        .awaitWrittenByMajority(steps.stream().map(StoredStep::getId).toList(), this::canConfirm)) {
       throw new Problem(Problem.Kind.UNAVAILABLE, "no majority has this page in its files yet");
     }
+  }
+
+  /** A coordinator of 0.2.0 writes the steps too, but cannot say when it has. */
+  private boolean canConfirm(String voter) {
+    return backend.isUpgradedFromWire9()
+        || backend
+            .fleet()
+            .versionOfCoordinator(voter)
+            .filter(build -> build.wireVersion() == WireVersion.FIRST)
+            .isEmpty();
   }
 
   private Reply taken(int series, int steps, long refused) {
