@@ -306,6 +306,19 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [U-3011](U-3011-a-percentile-was-silent-about-customers.md). `percentile` was silent about customers that it lacks
 - [C-3009](C-3009-a-series-hid-its-edits.md). A series did not show that its filter was edited
 - [C-3010](C-3010-moments-under-one-total.md). A customer's report mixed moments under one total
+- [O-5502](O-5502-finalize-overlooked-a-standby.md). `upgrade finalize` shut out a standby collector of the old release
+- [O-5504](O-5504-an-older-backup-awaited-no-series.md). After restoring a backup from before finalize, old points were silently absent
+- [O-5505](O-5505-one-odd-cell-saved-ranges-as-hosts.md). One odd cell had a file's ranges saved as single hosts
+- [C-3011](C-3011-follow-up-cards-stopped-at-a-spike.md). Follow-up cards stopped at a spike, and still said "ok"
+- [C-3012](C-3012-the-outlook-counted-follow-ups.md). The Cluster page promised 20 more queries where three fitted
+- [C-3013](C-3013-refusing-coordinators-were-called-silent.md). The Cluster page said that no coordinator answered while two did
+- [C-3014](C-3014-searches-found-no-incident.md). An alert's link, and ordinary searches, found no incident
+- [C-3015](C-3015-a-series-link-and-csv-differed.md). A series' link and CSV differed from its screen
+- [C-3016](C-3016-a-copied-draft-was-lost.md). A draft that began as a copy was lost at a reload
+- [C-3017](C-3017-narrow-screens-hid-what-matters.md). Narrow screens hid what matters
+- [C-3018](C-3018-the-guide-promised-one-approval.md). The guide promised that the console approves a whole incident
+- [C-3019](C-3019-small-faults-of-the-console.md). Small faults of the console and of messages, with K-3047
+- [U-3013](U-3013-two-documents-were-untrue.md). Two documents were untrue
 - [C-4209](C-4209-an-edit-dropped-labels-limits.md). `query edit --threshold` dropped every customer's limit, or `OF matched`
 - [U-3006](U-3006-a-deleted-threshold-changed-nothing.md). Deleting a threshold from a file changed nothing
 - [A-2](A-2-cancelled-queries-fill-the-heap.md). One operator's cancelled queries filled every coordinator's heap

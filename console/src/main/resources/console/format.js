@@ -120,6 +120,20 @@ function partLabel(part, field) {
 
 export const keyLabel = (text, fields) => partsOf(text).map((part, i) => partLabel(part, fields[i])).join('\u00a0· ') || 'total';
 
+function partFrom(label, field) {
+  const named = field === 'proto' ? PROTOCOLS : field === 'device' ? switchNames : [];
+  return String([...named].find(([, name]) => name.toLowerCase() === label.toLowerCase())?.[0] ?? (/_ip/.test(field) ? label : label.replace(/^AS/i, '')));
+}
+
+/** A key's text from one that is typed, as pages show it or as links write it. Only commas and dots part a label from the rest. */
+export function typedKey(typed, fields) {
+  const hasLabel = fields.some((field) => field.includes('@'));
+  const bare = hasLabel ? typed : typed.replace(/\b(switch|interface) (?=\d)/gi, '');
+  const parts = fields.length > 1 ? bare.split(hasLabel ? /\s*[,·]\s*/ : /[\s,·]+/) : [bare];
+  if (typed.startsWith('[') || parts.length !== fields.length) return typed;
+  return keyText(parts.map((part, i) => partFrom(part, fields[i])).map((part, i) => (!/_ip/.test(fields[i]) && /^\d+$/.test(part) ? Number(part) : part)));
+}
+
 /** Whether what a page shows has every word of a search, in any order and any case. */
 export const matches = (shown, search) => search.toLowerCase().split(/\s+/).every((word) => shown.toLowerCase().includes(word));
 

@@ -62,6 +62,7 @@ export async function request(method, path, { body, headers, signal, keepalive, 
   const isFile = body instanceof Blob;
   const options = { method, keepalive, body: isFile ? body : JSON.stringify(body), headers: { ...ofChange, ...headers, ...(body && { 'Content-Type': isFile ? body.type : 'application/json' }) } };
   let failure = new Problem({ code: 'unavailable', detail: 'no coordinator can be reached' });
+  const answeredBy = new Set();
   for (let attempt = 1; ; attempt++) {
     const origin = current;
     const timeout = AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS + (isFile ? body.size / UPLOAD_BYTES_A_MS : 0));
@@ -75,10 +76,12 @@ export async function request(method, path, { body, headers, signal, keepalive, 
         continue;
       }
       if (signal?.aborted || error.status <= 500) throw error;
-      if (error instanceof Problem) failure = error;
+      // A proxy's 502 or 503 has no code, and says less than a coordinator's.
+      if (error instanceof Problem && (error.code || !answeredBy.size)) failure = error;
+      if (error instanceof Problem && error.code) answeredBy.add(origin);
     }
     leave(origin);
-    if (attempt >= rounds * members.length) throw failure;
+    if (attempt >= rounds * members.length) throw Object.assign(failure, { answeredBy });
     if (attempt % members.length === 0) await pause(PAUSE_BETWEEN_ROUNDS_MS);
   }
 }

@@ -105,12 +105,15 @@ export function noteQuery(saved) {
   live.set({ ...state });
 }
 
-const unanswered = (status) => ({ ...status, unanswered: true, coordinators: status.coordinators.map((member) => ({ ...member, reachable: false, leader: false })) });
+/** The last status, with what this browser sees in place of its coordinators' states. One that has just started cannot check a token yet, and refuses. */
+function unanswered(status, { answeredBy, detail }) {
+  const coordinators = status.coordinators.map((member) => ({ ...member, reachable: answeredBy.has(new URL(member.api).origin), in_log: false, leader: false }));
+  return { ...status, unanswered: true, refusal: answeredBy.size ? detail : null, coordinators };
+}
 
 async function refreshStatus(signal) {
   const status = await request('GET', '/v1/status', { signal, rounds: 1 }).catch((error) => {
-    // Every coordinator gives its status even without a majority, so a 502 or 503 is a proxy's.
-    if (state.status && !signal.aborted && !(error.status <= 500) && error.code !== 'overloaded') change({ status: unanswered(state.status) });
+    if (state.status && error.answeredBy && error.code !== 'overloaded') change({ status: unanswered(state.status, error) });
     throw error;
   });
   noteSignOuts(status.sign_outs);

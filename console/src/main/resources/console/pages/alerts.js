@@ -90,6 +90,12 @@ const Rule = ({ rule, saved, me, onDone }) => html`
 /** An alert gives every part of its key as text, and answers give ports and protocols as numbers. */
 const keyOf = (alert, { key: fields }) => keyText(Object.values(alert.key).map((part, i) => (/_ip/.test(fields[i]) ? part : Number(part))));
 
+/** As incidents and routes name an alert's key. Only two labels need their spaces marked. */
+function nameOf(alert, { key: fields }) {
+  const hasTwoLabels = fields.filter((field) => field.includes('@')).length > 1;
+  return Object.values(alert.key).map((part) => (hasTwoLabels ? part.replace(/[\\ ]/g, '\\$&') : part)).join(' ') || 'total';
+}
+
 /** Its rate tells how much of the window its figures cover. */
 const unitsOfAlert = ({ estimate, rate }, query) =>
   unitsOver(query, rate ? (estimate * unitsOf({ ...query, window_seconds: 1 }).factor) / rate : query.window_seconds);
@@ -118,7 +124,7 @@ function FiringAlert({ alert, me, queries }) {
         ${alert.undelivered && html`<${Badge} tone="bad">undelivered<//>`}
         ${alert.no_route && html`<${Badge} tone="warn">no route<//> <small>${alert.no_route}</small>`}
       </td>
-      <td>${dateTime(Date.parse(alert.since))} ${key && html`<a class="to-incident" href=${href('incidents', { state: 'open', target: Object.values(alert.key).join(','), rule: alert.rule })}>incident</a>`}</td>
+      <td>${dateTime(Date.parse(alert.since))} ${key && html`<a class="to-incident" href=${href('incidents', { state: 'open', target: nameOf(alert, saved.query), rule: alert.rule })}>incident</a>`}</td>
       <td class="actions">${key && html`<${FollowUpButton} parent=${saved} keyText=${key} me=${me} queries=${queries} />`}</td>
     </tr>
   `;
@@ -161,7 +167,7 @@ export function AlertsPage({ me, queries, params }) {
     <h1>Alerts</h1>
     <${Failure} error=${firing.error ?? rules.error ?? places.error} />
     ${shown?.some((rule) => rule.trouble && rule.state === 'standing') && html`
-      <${Notice} tone="bad" title="Alerts are not being delivered">A destination accepts nothing, so nobody there has been told of those marked undelivered.<//>
+      <${Notice} tone="bad" title="Alerts are not being delivered">A destination's last request failed, so nobody there has been told of those marked undelivered. It is tried again within 30 s.<//>
     `}
     ${shown?.filter((rule) => rule.trouble && rule.state === 'ending').map((rule) => html`
       <${Notice} key=${rule.id} tone="warn" title="${rule.id} is removed, but ${rule.destination} has yet to hear that its alerts are over">

@@ -7,15 +7,16 @@ import { html } from '../view.js';
 
 const works = (member) => member.reachable && member.in_log !== false;
 
+/** @param asked the coordinator whose status this is; false if none gives one */
 function Member({ member, asked }) {
   const offset = member.clock_offset_ms;
   return html`
     <tr class=${works(member) ? '' : 'troubled'}>
       <td><b>${member.name}</b> ${member.name === asked && html`<small>serves this page's data</small>`}</td>
-      <td><${Badge} tone=${works(member) ? 'good' : 'bad'}>${works(member) ? 'reachable' : member.reachable ? 'out of the log' : 'unreachable'}<//></td>
+      <td><${Badge} tone=${works(member) ? 'good' : 'bad'}>${works(member) ? 'reachable' : !member.reachable ? 'unreachable' : asked ? 'out of the log' : 'not ready'}<//></td>
       <td>${member.leader ? html`<${Badge} tone="info">leader<//>` : member.voter ? 'voter' : 'non-voter'}${member.aggregator ? '' : ', takes no reports'}</td>
       <td class="number">${whole(member.home_to_switches)}</td>
-      <td class="number ${Math.abs(offset) > 250 ? 'bad-text' : ''}">${member.reachable && offset != null ? `${whole(offset)} ms` : '–'}</td>
+      <td class="number ${Math.abs(offset) > 250 ? 'bad-text' : ''}">${asked && member.reachable && offset != null ? `${whole(offset)} ms` : '–'}</td>
       <td class="mono muted">${member.api}</td>
     </tr>
   `;
@@ -31,7 +32,7 @@ export function ClusterPage({ status, queries, recent }) {
   const behind = status.unpublished_epochs > 1;
   return html`
     <h1>Cluster</h1>
-    ${status.unanswered && html`<${Notice} tone="bad" title="No coordinator answers this browser">The other figures are from ${clock(status.time_ms)}.<//>`}
+    ${status.unanswered && html`<${Notice} tone="bad" title=${status.refusal ? 'The coordinators that answer are not ready' : 'No coordinator answers this browser'}>${status.refusal && `One says: ${status.refusal}. `}The other figures are from ${clock(status.time_ms)}.<//>`}
     ${!status.ready && !status.unanswered && html`<${Notice} tone="bad" title="${status.name} is not ready">${status.waiting_for}<//>`}
     <div class="figures">
       <${Figure} label="Voters reachable" value="${up} of ${voters.length}" tone=${spare < 0 ? 'bad' : working < voters.length ? 'warn' : ''}>

@@ -11,7 +11,7 @@ import { EndingRules } from '../parts/ending-rules.js';
 import { QueryText } from '../parts/query-text.js';
 import { allBut, covers } from '../prefixes.js';
 import { go, href } from '../route.js';
-import { html, observable, useEffect, useMemo, useRef, useState } from '../view.js';
+import { html, observable, useEffect, useMemo, useState } from '../view.js';
 
 const ROWS = 8;
 const NOTHING = [];
@@ -156,11 +156,7 @@ export function FollowUpButton({ parent, keyText: key, pastEpoch, me, queries })
 
 function Breakdown({ saved, recent, catchingUp, onOpen }) {
   const current = currentOf(saved.id, recent);
-  const { data: newest, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
-  // When a flood pauses, its last answer says more than the quiet that follows.
-  const kept = useRef();
-  if (4 * totalOf(newest) >= totalOf(kept.current)) kept.current = newest;
-  const data = kept.current;
+  const { data, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
   const answer = useMemo(() => data && digest(data), [data]);
   if (!answer) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Waiting for its first answer">Its first epoch closes at ${epochTime(saved.first_epoch)}.<//>`;
   const units = unitsOf(saved.query);
@@ -168,7 +164,7 @@ function Breakdown({ saved, recent, catchingUp, onOpen }) {
   const share = (listed) => Math.min(1, listed.estimate / total);
   const { threshold } = saved.query;
   const overdue = !catchingUp && recent.at(-1)?.epoch < dueEpoch();
-  const unknownNow = overdue ? 'overdue' : newest?.status === 'no_data' && 'no data';
+  const unknownNow = overdue ? 'overdue' : data.status === 'no_data' && 'no data';
   return html`
     ${answer.keys.length ? html`
       <${Table} name="breakdown" columns=${[saved.query.key.join(' · '), '', 'Share>', 'Estimate>']}>
@@ -189,7 +185,6 @@ function Breakdown({ saved, recent, catchingUp, onOpen }) {
     <footer class="row">
       <div class="badges">
         ${unknownNow ? html`<${Badge} tone="bad">${unknownNow}<//>` : html`<${AnswerBadges} answer=${answer} />`}
-        ${!unknownNow && data !== newest && html`<${Badge} tone="warn">now ${units.amount(totalOf(newest))}<//>`}
       </div>
       <small class="grow">at ${epochTime(answer.epoch)}${total > 0 && `, of ${units.amount(total)}`}${answer.keys.length > ROWS && `; ${answer.keys.length - ROWS} more are listed`}</small>
     </footer>

@@ -1,11 +1,14 @@
 // Which budget is the limit, how many more queries fit, and whose queries take the room.
 import { counted, percent, whole } from '../format.js';
+import { FOLLOW_UP_OWNER, isFollowUp } from '../pages/follow-up.js';
 import { href } from '../route.js';
 import { html } from '../view.js';
 import { Card, Meter, Table } from './basics.js';
 import { Capacity, budgetName } from './budgets.js';
 
 const NEWEST = 50;
+/** The parts of each budget that admission keeps for incidents' follow-ups and for cheap queries, as in `BudgetLimits`. */
+const [FOLLOW_UP_PART, RESERVE_PART] = [0.05, 0.04];
 
 const usedOf = ({ reserved, limit }) => reserved / Math.max(1, limit);
 const largest = (items, size) => items.reduce((most, each) => (size(each) > size(most) ? each : most));
@@ -15,10 +18,14 @@ export const partOf = (saved, { budget, limit }) => Math.max(0, saved.cost[budge
 
 const sumOf = (queries, budget) => queries.reduce((sum, saved) => sum + partOf(saved, budget), 0);
 
-/** A first query pays for much that later ones share, so the newest say best what the next will cost. */
+/** A first query pays for much that later ones share, so the newest say best what the next will cost. Follow-ups say nothing of that. */
 function Outlook({ budgets, fullest, standing }) {
-  const newest = standing.toSorted((a, b) => b.submitted_at_ms - a.submitted_at_ms).slice(0, Math.min(NEWEST, Math.ceil(standing.length / 2)));
-  const roomIn = (budget) => (newest.length * Math.max(0, 1 - usedOf(budget))) / Math.max(1e-12, sumOf(newest, budget));
+  const asked = standing.filter((saved) => !isFollowUp(saved));
+  if (!asked.length) return null;
+  const newest = asked.toSorted((a, b) => b.submitted_at_ms - a.submitted_at_ms).slice(0, Math.min(NEWEST, Math.ceil(asked.length / 2)));
+  const ofIncidents = standing.filter(({ owner }) => owner === FOLLOW_UP_OWNER);
+  const keptIn = (budget) => RESERVE_PART + Math.max(0, FOLLOW_UP_PART - sumOf(ofIncidents, budget));
+  const roomIn = (budget) => (newest.length * Math.max(0, 1 - keptIn(budget) - usedOf(budget))) / Math.max(1e-12, sumOf(newest, budget));
   const limit = largest(budgets, (budget) => -roomIn(budget));
   const more = Math.floor(roomIn(limit));
   return html`

@@ -5,7 +5,7 @@ import { useChange, useRead } from '../../link/hooks.js';
 import { noteQuery } from '../../link/live.js';
 import { Card, Empty, Facts, Failure, Notice, mayChange } from '../../parts/basics.js';
 import { QueryText, coloured, onLines } from '../../parts/query-text.js';
-import { go, href } from '../../route.js';
+import { adjust, go, href } from '../../route.js';
 import { html, useEffect, useLayoutEffect, useRef, useState } from '../../view.js';
 import { Editor, splitAt } from './editor.js';
 import { EXAMPLES, LANGUAGE } from './examples.js';
@@ -80,6 +80,8 @@ export function ComposePage({ me, status, queries, params, edited }) {
     const next = { ...draft, ...changes };
     sessionStorage.setItem(draftItem(edited), JSON.stringify(next));
     setDraft(next);
+    // A reload must bring the draft, and not what it began from.
+    if (params.from || params.text) adjust({ from: null, text: null });
     if (!change.busy) change.reset();
   };
   const [replaced, setReplaced] = useState(null);

@@ -24,7 +24,7 @@ const Row = ({ incident }) => html`
 
 /** What the API selects for a search: an id, the first octets of an address, or else a target as it is written. */
 function selectionOf(search) {
-  const id = /^i-([1-9]\d{0,14})$/.exec(search);
+  const id = /^i-([1-9]\d{0,14})$/i.exec(search);
   if (id) return { before: `i-${Number(id[1]) + 1}`, limit: 1 };
   const octets = /^\d{1,3}(\.\d{1,3}){0,2}\.?$/.test(search) && search.includes('.') && search.split('.').filter(Boolean);
   return { target: octets ? `${[...octets, 0, 0, 0].slice(0, 4).join('.')}/${8 * octets.length}` : search };
@@ -48,7 +48,7 @@ function List({ params: { state = '', target = '', day = '', rule, rows } }) {
   const limit = /^[1-9]\d{0,5}$/.test(rows) ? Number(rows) : ROWS;
   const selection = new URLSearchParams(Object.entries({ state, limit, ...selectionOf(target.trim()), ...(day && epochsOf(day)) }).filter(([, value]) => value));
   const { data, error } = useRead(`/v1/incidents?${selection}`, EPOCH_MS);
-  const incidents = data?.incidents.filter(({ id }) => !selection.has('before') || id === target.trim());
+  const incidents = data?.incidents.filter(({ id }) => !selection.has('before') || id === target.trim().toLowerCase());
   useIncidentOf(rule, target, data?.incidents);
   return html`
     <div class="row">

@@ -65,7 +65,7 @@ export function Report({ id, me, forCustomer }) {
       <${Figure} label="Peak, at ${timeOf(peak.at)}" value=${peakOf(incident)} tone=${missing ? 'warn' : ''}>
         ${intervalOf(peak)}${missing > 0 && ` at the switches that reported. Up to ${counted(missing, 'switch was', 'switches were')} missing.`}
       <//>
-      <${Figure} label=${incident.end ? `Until ${timeOf(incident.end)}` : 'So far'} value=${duration(1000 * incident.seconds)}>from ${zonedTime(Date.parse(incident.start))}<//>
+      <${Figure} label=${incident.end ? `Until ${timeOf(incident.end)}` : `Last seen at ${clock(Date.parse(incident.start) + 1000 * incident.seconds)}`} value=${duration(1000 * incident.seconds)}>from ${zonedTime(Date.parse(incident.start))}<//>
     </div>
     <${Mitigations} incident=${incident} me=${me} />
     ${incident.series.map((series) => html`<${Card} key=${series.peak.unit}><${SeriesPlot} series=${series} /><//>`)}
@@ -85,12 +85,13 @@ export function Report({ id, me, forCustomer }) {
     `}
     <${Card} title=${counted(alerts.length, 'alert')} aside=${incident.truncated && 'it had more alerts or routes than are kept'} flush>
       <div class="scrolled" tabindex="0">
-        <${Table} columns=${['Key', 'Rule', 'Firing']}>
+        <${Table} columns=${['Key', 'Rule', 'First fired', 'Last resolved']}>
           ${alerts.map((alert) => html`
             <tr>
               <td class="mono"><bdi>${alert.key}</bdi></td>
               <td><a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule} to ${alert.destination}</small></td>
-              <td>${timeOf(alert.since)} to ${alert.resolved ? timeOf(alert.resolved) : 'now'}</td>
+              <td>${timeOf(alert.since)}</td>
+              <td>${alert.resolved ? timeOf(alert.resolved) : 'firing now'}</td>
             </tr>
           `)}
         <//>

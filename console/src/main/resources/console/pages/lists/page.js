@@ -6,7 +6,7 @@ import { Badge, Card, Empty, Failure, FormButton, Table, mayChange } from '../..
 import { bitsOf, covers } from '../../prefixes.js';
 import { adjust, go, href } from '../../route.js';
 import { html, useEffect, useMemo, useState } from '../../view.js';
-import { save } from '../query/csv.js';
+import { saveCsv } from '../query/csv.js';
 import { UploadDialog, listPath } from './upload.js';
 
 const ROWS = 100;
@@ -22,7 +22,7 @@ const cell = (value) => `"${String(value).replace(/^'*[=+@-]/, "'$&").replaceAll
 function download(list) {
   const rows = Object.entries(list.entries).map(([prefix, label]) => [prefix, label, ...valuesOf(list, label)]);
   const lines = [['prefix', 'label', ...list.column_names], ...rows].map((row) => `${row.map(cell).join(',')}\r\n`);
-  save(new Blob(['\ufeff', lines.join('')], { type: 'text/csv' }), `${list.name}.csv`);
+  saveCsv(lines.join(''), `${list.name}.csv`);
 }
 
 /** An address finds the prefixes that hold it, with the longest first, since that one gives it its label. */

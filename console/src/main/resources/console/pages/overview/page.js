@@ -2,7 +2,7 @@
 import { closeOf, dateTime } from '../../format.js';
 import { request } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
-import { dueEpoch } from '../../link/live.js';
+import { dueEpoch, isLost } from '../../link/live.js';
 import { Card, Empty, Failure, FormButton, Notice, isAdministrator } from '../../parts/basics.js';
 import { adjust, go } from '../../route.js';
 import { html, useState } from '../../view.js';
@@ -52,7 +52,7 @@ function AbsentPanel({ name, title, refused, change, turnOn }) {
   `;
 }
 
-export function OverviewPage({ me, status, queries, recent, params }) {
+export function OverviewPage({ me, status, queries, recent, lostAtMs, params }) {
   const { data, error, reload } = useRead('/v1/overview', READ_AGAIN_MS);
   const [refusals, setRefusals] = useState([]);
   const change = useChange();
@@ -78,7 +78,7 @@ export function OverviewPage({ me, status, queries, recent, params }) {
   return html`
     <div class="row">
       <h1>Overview</h1>
-      <small class="grow">${range.isLive ? 'Live' : `Not live: ${dateTime(closeOf(range.from))} to ${dateTime(closeOf(range.to))}`}</small>
+      <small class="grow">${range.isLive ? (isLost({ lostAtMs }) ? 'Not live' : 'Live') : `Not live: ${dateTime(closeOf(range.from))} to ${dateTime(closeOf(range.to))}`}</small>
       <${RangeTools} range=${range} oldest=${oldest} onChange=${adjust} />
     </div>
     <${Failure} error=${change.error} />

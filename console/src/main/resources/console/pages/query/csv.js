@@ -49,8 +49,11 @@ function rowOf(listed, answer, { query, text }, units) {
 export function download(answer, keys, version, units) {
   const rows = keys.map((listed) => rowOf(listed, answer, version, units));
   const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((row) => `${row.map(cell).join(',')}\r\n`);
-  save(new Blob(lines, { type: 'text/csv' }), `${answer.query}-${answer.epoch}-${answer.revision}${keys.length < answer.keys.length ? `-${keys.length}-of-${answer.keys.length}-keys` : ''}.csv`);
+  saveCsv(lines.join(''), `${answer.query}-${answer.epoch}-${answer.revision}${keys.length < answer.keys.length ? `-${keys.length}-of-${answer.keys.length}-keys` : ''}.csv`);
 }
+
+/** Without a byte-order mark, Excel reads labels in the machine's own code page. */
+export const saveCsv = (text, name) => save(new Blob(['\ufeff', text], { type: 'text/csv' }), name);
 
 export function save(blob, name) {
   const link = document.createElement('a');

@@ -11,6 +11,7 @@ const RETRY_MS = 2000;
 class History {
   answers = new Map();
   loaded = false;
+  refusal = null;
   version = 0;
   #oldest = 0;
   #wanted = null;
@@ -36,7 +37,11 @@ class History {
       try {
         await this.#fill(wanted);
       } catch (error) {
-        if (error.status < 429) continue;
+        if (error.status < 429) {
+          this.refusal = error;
+          this.onChange();
+          continue;
+        }
         this.#wanted ??= wanted;
         await pause(RETRY_MS);
       }
@@ -64,6 +69,7 @@ class History {
     }
     for (const epoch of this.answers.keys()) if (epoch < from || epoch > to) this.answers.delete(epoch);
     this.loaded = true;
+    this.refusal = null;
     this.version++;
     this.onChange();
   }
@@ -93,5 +99,5 @@ export function useHistory(id, excerpt, from, to, recent) {
   useEffect(() => {
     if (excerpt) history.want({ from, to, recent });
   }, [history, from, to, recent]);
-  return { answers: history.answers, loaded: history.loaded, version: history.version };
+  return { answers: history.answers, loaded: history.loaded, refusal: history.refusal, version: history.version };
 }

@@ -2,7 +2,7 @@
 import { keyLabel, keyText, partsOf } from '../../format.js';
 import { isKeyOf } from '../../key-check.js';
 import { useRead } from '../../link/hooks.js';
-import { Card, Notice } from '../../parts/basics.js';
+import { Card, Failure, Notice } from '../../parts/basics.js';
 import { html, useMemo } from '../../view.js';
 import { useHistory } from './history.js';
 import { Plot } from './plot.js';
@@ -34,6 +34,7 @@ export function KeyHistory({ saved: { id, query }, versionOf, chosen: key, shown
   }
   return html`
     <${Card} title=${html`History of <span class="mono">${keyLabel(key, query.key)}</span>`}>
+      <${Failure} error=${history.refusal} />
       <${Plot} ...${history} answers=${answers} from=${firstPlotted} to=${to} shown=${shown.epoch} query=${query} versionOf=${versionOf} onPick=${onPick} />
     <//>
   `;

@@ -1,5 +1,5 @@
 // An answer's keys, each with its interval drawn against the threshold's band.
-import { isUnbounded, keyLabel, keyText, matches, thresholdOf, unlistedAtMost, whole } from '../../format.js';
+import { isUnbounded, keyLabel, keyText, matches, thresholdOf, typedKey, unlistedAtMost, whole } from '../../format.js';
 import { Card, Empty } from '../../parts/basics.js';
 import { html, useMemo, useState } from '../../view.js';
 import { download } from './csv.js';
@@ -38,7 +38,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
   // Any key can be plotted, whether or not this answer lists it.
   const finder = html`
     <input type="search" aria-label="Search keys" placeholder="Search, or type a key" value=${search} onInput=${(event) => setSearch(event.target.value)} />
-    ${search.trim() && !found.length && html`<button class="small" onClick=${() => onChoose(search.trim())}>Plot it</button>`}
+    ${search.trim() && !found.length && html`<button class="small" onClick=${() => onChoose(typedKey(search.trim(), query.key))}>Plot it</button>`}
   `;
   if (!answer.keys.length) {
     return html`

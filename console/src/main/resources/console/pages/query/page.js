@@ -25,6 +25,11 @@ const NOTHING = [];
 const wholeIn = (text) => (/^\d{1,12}$/.test(text) ? Number(text) : null);
 const localTime = (epoch) => dateTime(closeOf(epoch)).replace(' ', 'T');
 
+function LeavingPanel({ id }) {
+  const isPanel = useRead('/v1/overview').data?.panels.some((panel) => panel.id === id);
+  return isPanel && html`<${Notice} tone="warn" title="Its history leaves the overview">A new query for its panel begins with an empty plot. The series stays readable through the API.<//>`;
+}
+
 function Heading({ saved, me }) {
   const standing = saved.state === 'standing';
   const cancel = async () => noteQuery({ ...saved, ...(await request('DELETE', `/v1/queries/${saved.id}`)), state: 'cancelled' });
@@ -40,6 +45,7 @@ function Heading({ saved, me }) {
         ${standing && mayChange(me, saved.owner) && html`
           <${FormButton} label="Cancel query" title="Cancel ${titleOf(saved)}?" danger onSubmit=${cancel}>
             <p>Its answers stop, and its room is freed. Past answers stay for as long as any are kept.</p>
+            <${LeavingPanel} id=${saved.id} />
             <${EndingRules} ids=${[saved.id]} />
           <//>
         `}
@@ -187,6 +193,6 @@ export function QueryPage({ id, me, status, queries, recent, catchingUp, params 
     ${saved.state === 'standing' && saved.ok_from_epoch > dueEpoch() && html`<${FillingWindow} envelope=${saved.envelope} until=${epochTime(saved.ok_from_epoch)} />`}
     ${saved.state === 'standing' && JSON.stringify(saved.query.filter ?? {}).includes('@') && html`<${LabelWarnings} key=${saved.version} id=${id} />`}
     <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} sites=${status.sites} catchingUp=${catchingUp} params=${params} />
-    ${saved.query.keep_days && html`<${Series} key=${id} saved=${saved} recent=${recent.get(id) ?? NOTHING} oldestAnswer=${status.oldest_epoch} me=${me} queries=${queries} />`}
+    ${saved.query.keep_days && html`<${Series} key=${id} saved=${saved} recent=${recent.get(id) ?? NOTHING} oldestAnswer=${status.oldest_epoch} me=${me} queries=${queries} params=${params} />`}
   `;
 }

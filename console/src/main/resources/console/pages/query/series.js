@@ -4,12 +4,13 @@ import { ask, coordinator } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
 import { dueEpoch } from '../../link/live.js';
 import { Card, Empty, Failure } from '../../parts/basics.js';
+import { adjust } from '../../route.js';
 import { html, useState } from '../../view.js';
 import { FilterEdits } from '../overview/edits.js';
 import { TopPanel, TotalPanel } from '../overview/panels.js';
 import { RangeTools, fixedRange, rangeOf } from '../overview/range.js';
 import { finestStep, oldestAllowedBy, oldestKeptBy } from '../overview/series.js';
-import { save } from './csv.js';
+import { saveCsv } from './csv.js';
 
 const SHOWN_KEYS = 20;
 /** Transit is billed by the 95th percentile of five-minute sums. */
@@ -41,13 +42,13 @@ function PercentilesOfSteps({ saved, range, first, step }) {
   const { data, error } = useRead(`${path('percentile')}&p=95&top=${SHOWN_KEYS}`, range.isLive ? 60_000 : undefined);
   const download = useChange();
   const button = (what, label) => {
-    const fetchIt = async () => save(await (await ask(coordinator(), `${path(what)}&format=csv`, {})).blob(), `${saved.id}-${what}.csv`);
-    return html`<button class="small" disabled=${download.busy} onClick=${() => download.run(fetchIt)}>${label}</button>`;
+    const fetchIt = async () => saveCsv(await (await ask(coordinator(), `${path(what)}&format=csv`, {})).text(), `${saved.id}-${what}.csv`);
+    return html`<button class="small" disabled=${download.busy || !data?.points} onClick=${() => download.run(fetchIt)}>${label}</button>`;
   };
   const { span } = unitsOf({ ...saved.query, window_seconds: seconds });
   const rate = (value) => scaled(value, saved.query.measure === 'bytes' ? 'bps' : 'pps');
   return html`
-    <${Card} title="95th percentile" aside=${html`${button('series', 'Series as CSV')} ${button('percentile', 'Percentiles as CSV')}`} flush>
+    <${Card} title="95th percentile" aside=${html`${button('series', `Steps of ${span} as CSV`)} ${button('percentile', 'Percentiles as CSV')}`} flush>
       ${(error ?? download.error) && html`<div class="padded"><${Failure} error=${error ?? download.error} /></div>`}
       <${FilterEdits} saved=${saved} range=${range} isForBilling />
       ${!error && (data?.keys.length ? html`
@@ -63,16 +64,18 @@ function PercentilesOfSteps({ saved, range, first, step }) {
   `;
 }
 
-export function Series({ saved, recent, oldestAnswer, me, queries }) {
-  const [params, setParams] = useState({});
+/** The page's own `span` is that of its answers, so the series' range has other names in the address. */
+const setParams = ({ span, from, to }) => adjust({ series_span: span, series_from: from, series_to: to });
+
+export function Series({ saved, recent, oldestAnswer, me, queries, params: { series_span: span, series_from: from, series_to: to } }) {
   const newest = Math.min(dueEpoch(), saved.last_epoch ?? Infinity);
   const oldest = oldestKeptBy(saved);
-  const range = { ...rangeOf(params, oldest, newest, '17280'), oldestAnswer };
+  const range = { ...rangeOf({ span, from, to }, oldest, newest, '17280'), oldestAnswer };
   const Panel = saved.query.key.length ? TopPanel : TotalPanel;
   return html`
     <div class="row"><h2 class="grow">Series, kept for ${counted(saved.query.keep_days, 'day')}</h2><${RangeTools} range=${range} oldest=${oldest} onChange=${setParams} /></div>
     <div class="overview series">
-      <${Panel} title="Over time" heading="Key" saved=${saved} recent=${recent} range=${range} onZoom=${(from, to) => setParams(fixedRange(from, to))} me=${me} queries=${queries} />
+      <${Panel} title="Over time" heading="Key" saved=${saved} recent=${recent} range=${range} onZoom=${(first, last) => setParams(fixedRange(first, last))} me=${me} queries=${queries} />
       <${Percentiles} saved=${saved} range=${range} />
     </div>
   `;

@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,10 +45,16 @@ public final class SpoolFile implements Spool.Storage {
           new DefaultThreadFactory("spool", true));
 
   private final Path folder;
+  private final Consumer<String> warnings;
   private @Nullable FileChannel file;
   private boolean hasWarned;
 
   SpoolFile(Path folder) {
+    this(folder, LOG::warn);
+  }
+
+  SpoolFile(Path folder, Consumer<String> warnings) {
+    this.warnings = warnings;
     this.folder = folder.toAbsolutePath();
   }
 
@@ -64,7 +71,8 @@ public final class SpoolFile implements Spool.Storage {
         file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
       }
       File disk = folder.toFile();
-      if (position + bytes.length > file.size()
+      boolean grows = position + bytes.length > file.size();
+      if (grows
           && disk.getUsableSpace()
               < Math.min(RESERVE_BYTES, disk.getTotalSpace() / RESERVE_ONE_IN)) {
         throw new IOException("the disk is nearly full");
@@ -72,11 +80,13 @@ public final class SpoolFile implements Spool.Storage {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
         file.write(rest, position + rest.position());
       }
+      // The next fault is news once the disk has given more room.
+      hasWarned &= !grows;
     } catch (IOException e) {
       if (!hasWarned) {
         hasWarned = true;
-        LOG.warn(
-            "Cannot spool reports in {}, so an outage may lose them: {}", folder, e.toString());
+        warnings.accept(
+            "Cannot spool reports in %s, so an outage may lose them: %s".formatted(folder, e));
       }
       throw e;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -152,6 +153,22 @@ class SpoolTest {
     first.truncate(0);
     second.truncate(0);
     assertThatIOException().isThrownBy(() -> first.read(4_096, FRAME_BYTES));
+  }
+
+  @Test
+  void eachSpellOfFailedWritesIsLoggedOnce(@TempDir Path parent) throws IOException {
+    Path folder = parent.resolve("spool");
+    List<String> warnings = new ArrayList<>();
+    SpoolFile file = new SpoolFile(folder, warnings::add);
+    for (int spell = 0; spell < 2; spell++) {
+      assertThatIOException().isThrownBy(() -> file.write(0, frame(1)));
+      assertThatIOException().isThrownBy(() -> file.write(0, frame(1)));
+      Files.createDirectory(folder);
+      file.write(0, frame(1));
+      file.truncate(0);
+      Files.delete(folder);
+    }
+    assertThat(warnings).hasSize(2);
   }
 
   private void addEpochs(int first, int last) {

@@ -425,7 +425,7 @@ paths:
       x-role: viewer
       parameters:
         - {name: state, in: query, schema: {enum: [open, ended]}}
-        - {name: target, in: query, description: "An address or prefix that overlaps the target, or a label.", schema: {type: string}}
+        - {name: target, in: query, description: "An address or prefix that overlaps the target or has its label; or a label, a title or an alert's key, in any case.", schema: {type: string}}
         - {name: from, in: query, description: Leaves out those that had ended by then., schema: {type: string, format: date-time}}
         - {name: to, in: query, description: Leaves out those that began later., schema: {type: string, format: date-time}}
         - {name: from_epoch, in: query, schema: {type: integer}}
@@ -1395,7 +1395,7 @@ components:
                 type: array
                 items:
                   type: object
-                  properties: {version: {type: string}, wire_version: {type: integer}, coordinators: {type: array, items: {type: string}}, switches: {type: string}}
+                  properties: {version: {type: string}, wire_version: {type: integer}, coordinators: {type: array, items: {type: string}}, switches: {type: string}, standby_collectors: {type: string, description: The switches whose standby collectors run this build. Only an outdated build has it.}}
               absent:
                 type: object
                 description: The nodes that are away, or have yet to say what they run.

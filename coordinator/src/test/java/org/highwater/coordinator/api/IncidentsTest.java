@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.query.Query;
@@ -17,6 +18,7 @@ import org.highwater.state.message.IncidentAlert;
 import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.IncidentSeries;
 import org.highwater.state.message.RecordIncidents;
+import org.highwater.state.message.RouteReport;
 import org.highwater.state.model.AdmissionCodec;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,7 @@ class IncidentsTest extends TwoNodes {
     "target=198.18.31.7, i-1",
     "target=203.0.0.0/8, i-3",
     "target=acme, i-3",
+    "target=ACME, i-3",
     "from_epoch=109&to_epoch=300, i-3 i-1",
     "from_epoch=9999, i-4"
   })
@@ -105,11 +108,40 @@ class IncidentsTest extends TwoNodes {
     assertThat(incident.path("mitigated").asBoolean()).isEqualTo(mitigated);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "globex, true",
+    "from%20Globex, true",
+    "192.0.2.77, true",
+    "192.0.3.1, false",
+    "glob, false"
+  })
+  void aLabelsIncidentIsFoundByItsTitleAndByItsAddresses(String search, boolean isFound) {
+    a.send(Node.ADMIN, "PUT", "/v1/lists/c", "{\"entries\": {\"192.0.2.0/24\": \"Globex\"}}");
+    recorded(incident(5, "Globex").setTargetFields(0, "src_ip@c"));
+    assertThat(b.get("/v1/incidents?target=" + search).json().findValuesAsText("id"))
+        .isEqualTo(isFound ? List.of("i-5") : List.of());
+  }
+
   @Test
   void routeStatesSayThatSomeKeysWereRefused() {
     Incident.Builder carpet =
         incident(5, "192.0.2.0/24").addRoutes(IncidentRoute.newBuilder()).setLacksRoutes(true);
     assertThat(recorded(carpet).path("route_states")).hasToString("[\"announced\",\"refused\"]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"192.0.2.0/24, 1", "192.0.2.128/25, 3"})
+  void aRouteInsideAnAnnouncedOneLeavesNothingUnmitigated(String announced, int states) {
+    Incident.Builder carpet =
+        incident(5, "192.0.2.0/24")
+            .setLacksRoutes(true)
+            .addRoutes(IncidentRoute.newBuilder().setRoute(announced))
+            .addRoutes(
+                IncidentRoute.newBuilder()
+                    .setRoute("192.0.2.7/32")
+                    .setState(RouteReport.State.AWAITING_APPROVAL));
+    assertThat(recorded(carpet).path("route_states")).hasSize(states);
   }
 
   private JsonNode recorded(Incident.Builder incident) {

@@ -90,7 +90,7 @@ class ConsoleClaimsIT extends ConsoleLab {
             .toMap();
     assertThat(row).containsEntry("key", "udp 40000").containsEntry("rate_threshold", "1000000");
     assertThat(lines.getFirst())
-        .startsWith("query,epoch,revision,status,proto,dst_port,estimate,lower,upper,")
+        .startsWith("\ufeffquery,epoch,revision,status,proto,dst_port,estimate,lower,upper,")
         .contains(",rate_upper,rate_unit,")
         .endsWith(",unlisted_upper,key,rate_threshold,best_rank,worst_rank,keys_in_answer");
     assertThat(downloads.toFile().list()).singleElement().asString().contains("-1-of-");

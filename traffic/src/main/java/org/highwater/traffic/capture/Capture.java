@@ -185,7 +185,7 @@ public final class Capture implements AutoCloseable {
   public static String advice(Counter why) {
     return switch (why) {
       case CAPTURE_DROPS, CAPTURE_BACKLOGS ->
-          "the capture fell behind; give it processors of its own. With 'ethtool -K CARD gro off', a dropped frame widens bounds by only one packet";
+          "the capture fell behind; give it processors of its own. Unless it uses XDP, run 'ethtool -K CARD gro off', so that a dropped frame widens bounds by only one packet";
       case CARD_DROPS ->
           "the card or its driver dropped packets; see 'ip -s link', and enlarge its ring with 'ethtool -G'";
       case CARD_DOWN ->

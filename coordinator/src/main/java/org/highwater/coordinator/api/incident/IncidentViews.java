@@ -7,12 +7,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.incident.MissingSwitches;
+import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
@@ -37,7 +40,8 @@ final class IncidentViews {
 
   static ObjectNode summary(Incident incident) {
     boolean isOpen = incident.getClosedEpoch() == 0;
-    List<RouteReport.State> states = routeStatesOf(incident);
+    Predicate<String> isDropped = droppedIn(incident);
+    List<RouteReport.State> states = routeStatesOf(incident, isDropped);
     ObjectNode json =
         Json.object()
             .put("id", IncidentArchive.idOf(incident.getNumber()))
@@ -56,7 +60,7 @@ final class IncidentViews {
             .put("missing_switches", MissingSwitches.mostIn(incident));
     ArrayNode routeStates = json.putArray("route_states");
     states.stream().map(IncidentViews::nameOf).forEach(routeStates::add);
-    if (incident.getLacksRoutes()) {
+    if (incident.getLacksRoutes() && !isDropped.test(incident.getTargetValues(0))) {
       routeStates.add("refused");
     }
     ObjectNode target = json.putObject("target");
@@ -98,11 +102,13 @@ final class IncidentViews {
    * The states of an open incident's routes now, or of an ended one's from when it was last seen. A
    * route that one rule has announced drops traffic, whatever other rules say about it.
    */
-  private static List<RouteReport.State> routeStatesOf(Incident incident) {
-    long fromMs =
-        incident.getClosedEpoch() == 0 ? Long.MAX_VALUE : Epochs.closeMs(incident.getLastEpoch());
-    return incident.getRoutesList().stream()
-        .filter(route -> route.getUntilMs() == 0 || route.getUntilMs() >= fromMs)
+  private static List<RouteReport.State> routeStatesOf(
+      Incident incident, Predicate<String> isDropped) {
+    return lastRoutesOf(incident)
+        .filter(
+            route ->
+                route.getState() == RouteReport.State.ANNOUNCED
+                    || !isDropped.test(route.getRoute()))
         .collect(
             Collectors.toMap(
                 IncidentRoute::getRoute,
@@ -115,12 +121,33 @@ final class IncidentViews {
         .toList();
   }
 
+  private static Stream<IncidentRoute> lastRoutesOf(Incident incident) {
+    long fromMs =
+        incident.getClosedEpoch() == 0 ? Long.MAX_VALUE : Epochs.closeMs(incident.getLastEpoch());
+    return incident.getRoutesList().stream()
+        .filter(route -> route.getUntilMs() == 0 || route.getUntilMs() >= fromMs);
+  }
+
+  /** Whether a text is a prefix inside an announced blackhole route, whose text is its prefix. */
+  private static Predicate<String> droppedIn(Incident incident) {
+    List<Prefix> dropped =
+        lastRoutesOf(incident)
+            .filter(route -> route.getState() == RouteReport.State.ANNOUNCED)
+            .flatMap(route -> Prefixes.parse(route.getRoute()).stream())
+            .toList();
+    return text ->
+        !dropped.isEmpty()
+            && Prefixes.parse(text)
+                .filter(inner -> dropped.stream().anyMatch(outer -> outer.covers(inner)))
+                .isPresent();
+  }
+
   private static boolean wasEverAnnounced(Incident incident) {
     return incident.getRoutesList().stream()
         .anyMatch(route -> route.getState() == RouteReport.State.ANNOUNCED);
   }
 
-  private static String titleOf(Incident incident) {
+  static String titleOf(Incident incident) {
     String field = incident.getTargetFields(0);
     if (field.startsWith("dst_ip") || field.startsWith("src_ip")) {
       return (field.startsWith("src_ip") ? "from " : "") + incident.getTargetValues(0);

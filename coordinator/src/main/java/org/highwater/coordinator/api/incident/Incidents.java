@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.incident;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.highwater.coordinator.api.call.ArrayReply;
@@ -8,6 +10,8 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.LabelTable;
+import org.highwater.core.plan.ListVersion;
 import org.highwater.core.query.Prefix;
 import org.highwater.state.message.Incident;
 import org.highwater.state.model.IncidentArchive;
@@ -45,7 +49,7 @@ public final class Incidents {
     long limit = call.number("limit").orElse(DEFAULT_LIMIT);
     Predicate<Incident> hasTarget =
         Optional.ofNullable(call.parameters().get("target"))
-            .map(Incidents::isAbout)
+            .map(this::isAbout)
             .orElse(incident -> true);
     backend.catchUp();
     return ArrayReply.of(
@@ -85,18 +89,45 @@ public final class Incidents {
   }
 
   /**
-   * An address or prefix finds the targets that overlap it, and a label the alerts that name it.
+   * An address or prefix finds the targets that overlap it, and the label that it has now. Other
+   * text finds a target, a title or an alert's key, in any case.
    */
-  private static Predicate<Incident> isAbout(String text) {
+  private Predicate<Incident> isAbout(String text) {
     Optional<Prefix> asked = Prefixes.parse(text);
     if (asked.isEmpty()) {
       return incident ->
-          incident.getTargetValuesList().contains(text)
-              || incident.getAlertsList().stream().anyMatch(alert -> alert.getKey().equals(text));
+          incident.getTargetValuesList().stream().anyMatch(text::equalsIgnoreCase)
+              || IncidentViews.titleOf(incident).equalsIgnoreCase(text)
+              || incident.getAlertsList().stream()
+                  .anyMatch(alert -> alert.getKey().equalsIgnoreCase(text));
     }
-    return incident ->
-        Prefixes.parse(incident.getTargetValues(0))
-            .filter(target -> target.covers(asked.get()) || asked.get().covers(target))
+    Map<String, Optional<String>> labelByList = new HashMap<>();
+    return incident -> {
+      String[] fieldAndList = incident.getTargetFields(0).split("@", 2);
+      if (fieldAndList.length > 1) {
+        return labelByList
+            .computeIfAbsent(fieldAndList[1], list -> labelOf(asked.get(), list))
+            .filter(incident.getTargetValues(0)::equals)
             .isPresent();
+      }
+      return Prefixes.parse(incident.getTargetValues(0))
+          .filter(target -> target.covers(asked.get()) || asked.get().covers(target))
+          .isPresent();
+    };
+  }
+
+  /** That of the prefix's first address. */
+  private Optional<String> labelOf(Prefix prefix, String list) {
+    return backend
+        .state()
+        .catalog()
+        .plan()
+        .newestList(list)
+        .map(ListVersion::content)
+        .map(
+            content -> {
+              int number = content.table().labelOf(prefix.v6(), prefix.high(), prefix.low());
+              return number == LabelTable.NONE ? null : content.labels().get(number - 1);
+            });
   }
 }
