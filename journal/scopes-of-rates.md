@@ -29,6 +29,8 @@ Two rates under one scope used to pass for changes, so the rarer one was wrong b
 `RivalRatesTest` plays 400 seeded routers, whose monitors state their true rates in six forms, from four places and at two intervals. It found a hole in our first version, where any sampler of the record's own domain silenced any of another's. After that 4,000 seeds passed. The code before failed 183 of the 400.
 It judges epochs from when each rate has been stated twice. Before a port's first options, its router looks like one without that rate.
 
+All 13 usual set-ups still contribute to 12 of 12 epochs on real processes. The time for a record was not measured again: its rate is cached as before.
+
 ## The first start
 
 | option | what it does | |

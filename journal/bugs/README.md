@@ -195,6 +195,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-5408](A-5408-another-cards-boot-hid-a-restart.md). Another card's boot hid a restart
 - [K-3014](K-3014-wrong-answers-put-down-to-the-sender.md). Wrong answers that were put down to the sender
 - [K-3036](K-3036-a-collector-that-became-a-standby.md). Two routers were only in a revision when a collector became a standby
+- [K-212](K-212-losses-with-a-small-socket-buffer.md). The listener lost more datagrams than its predecessor with a socket buffer of 4 MB
 - [X-4006](X-4006-a-template-outlived-a-restart.md). A template outlived its router's restart
 - [G-222](G-222-unreadable-records-from-the-core.md). Records without addresses from a core port made a router missing
 - [K-3012](K-3012-a-quick-seal-missed-late-news.md). A capture's quick seal missed late drops and late frames
