@@ -16,7 +16,7 @@ It marks them as held, so that the switch does not send them in vain, and says "
 
 ## Test
 
-`FullStoreTest.aSwitchOfTheFirstVersionKeepsADroppedReportUntilItIsToldToSendItAgain` and `SendBufferTest.aHomeOfTheFirstVersionFinishesEpochsAndIsReturnedToByItsMasks`. The finder's case then lost no epoch, on its four cores. On 32 its heap of 160 MB ran out twice after the outage. That heap is nearly full without a fault there, probably with the arrays of 16 workers.
+`FullStoreTest.aSwitchOfTheFirstVersionKeepsADroppedReportUntilItIsToldToSendItAgain` and `SendBufferTest.aHomeOfTheFirstVersionFinishesEpochsAndIsReturnedToByItsMasks`. The finder's case then lost no epoch, on its four cores. On 32 its heap of 160 MB ran out after the outage in three runs, and in one with no old switch. That heap is nearly full without a fault there, probably with the arrays of 16 workers.
 No test has an old coordinator that drops a new switch's frames.
 
 ## Cost

@@ -921,3 +921,5 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-5501](O-5501-old-switches-never-moved-back.md). In a rolling upgrade, switches of 0.2.0 never returned to a restarted coordinator
 - [O-5503](O-5503-an-upgrade-lost-old-switches-backlogs.md). In a half-upgraded fleet, an outage lost the backlogs of the switches of 0.2.0
 - [R-5302](R-5302-a-restart-held-series-for-a-dead-switch.md). Beside a long-dead switch, a restart held every series for another 100 s
+- [H-5701](H-5701-encrypting-a-credential-overwrote-a-url.md). Encrypting a credential overwrote a URL with the same text
+- [H-5702](H-5702-rotate-through-a-link.md). Through a symbolic link, `cert rotate` left the old key in the deployed folder

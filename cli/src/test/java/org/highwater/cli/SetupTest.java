@@ -38,10 +38,12 @@ class SetupTest {
     assertThat(file).hasContent("kept");
   }
 
-  @Test
-  void aRotatedKeyReachesTheFolderThatGetsDeployed() throws IOException {
-    Path pki = root.resolve("pki");
-    setUp(pki, "hw1");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRotatedKeyReachesTheFolderThatGetsDeployed(boolean throughALink) throws IOException {
+    Path real = root.resolve("pki");
+    setUp(real, "hw1");
+    Path pki = throughALink ? Files.createSymbolicLink(root.resolve("link"), real) : real;
     Path key = pki.resolve("coordinators/hw1/hw1.key");
     String stolen = Files.readString(key);
 

@@ -194,7 +194,7 @@ public final class CertCommand {
      * was rotated away, so a second run finishes a first one that was cut short.
      */
     private void replaceCopies(Map<String, Credentials> rotated) throws IOException {
-      for (Path copy : DurableFiles.tree(signer.directory)) {
+      for (Path copy : DurableFiles.tree(signer.directory.toRealPath())) {
         Credentials next = rotated.get(String.valueOf(copy.getFileName()));
         if (next != null
             && Files.exists(

@@ -108,7 +108,7 @@ final class RenewCommand extends RemoteCommand {
   private void replaceCopies() throws IOException {
     Set<String> names =
         renewals.keySet().stream().map(node -> node.name() + ".pem").collect(Collectors.toSet());
-    for (Path file : DurableFiles.tree(directory)) {
+    for (Path file : DurableFiles.tree(directory.toRealPath())) {
       if (names.contains(String.valueOf(file.getFileName()))) {
         X509Certificate renewal = renewals.get(NodeCertificate.read(file).identity());
         if (renewal != null) {

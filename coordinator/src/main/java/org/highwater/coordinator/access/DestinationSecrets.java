@@ -1,7 +1,5 @@
 package org.highwater.coordinator.access;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -11,6 +9,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.FormerWebhook;
+import org.highwater.state.message.Reseal;
 
 /**
  * Keeps destinations' credentials, and their URLs' paths, encrypted in the log and its snapshots.
@@ -89,8 +88,8 @@ public final class DestinationSecrets {
   /**
    * The saved texts that are not in the form that the members call for, and what each should be.
    */
-  public Map<String, String> dueChanges() {
-    Map<String, String> changes = new LinkedHashMap<>();
+  public Reseal dueChanges() {
+    Reseal.Builder changes = Reseal.newBuilder();
     Stream.concat(
             state.alerts().destinations().stream(),
             state.alerts().formerWebhooks().stream().map(FormerWebhook::getDestination))
@@ -98,11 +97,14 @@ public final class DestinationSecrets {
             saved -> {
               AlertDestination due =
                   opened(saved).map(open -> inForm(open, state.wireVersion())).orElse(saved);
-              changes.put(saved.getUrl(), due.getUrl());
-              changes.put(saved.getCredential(), due.getCredential());
+              if (!due.getUrl().equals(saved.getUrl())) {
+                changes.putUrls(saved.getUrl(), due.getUrl());
+              }
+              if (!due.getCredential().equals(saved.getCredential())) {
+                changes.putCredentials(saved.getCredential(), due.getCredential());
+              }
             });
-    changes.entrySet().removeIf(change -> change.getKey().equals(change.getValue()));
-    return changes;
+    return changes.build();
   }
 
   private AlertDestination inForm(AlertDestination open, int wireVersion) {

@@ -7,7 +7,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -185,9 +184,9 @@ public final class PeriodicCommands implements Runnable {
    * Encrypts the saved secrets once all members can decrypt them, and decrypts them if one cannot.
    */
   public void reseal(DestinationSecrets secrets) {
-    Map<String, String> due = secrets.dueChanges();
-    if (!due.isEmpty()) {
-      sendWithoutTime(Command.newBuilder().setReseal(Reseal.newBuilder().putAllTexts(due)));
+    Reseal due = secrets.dueChanges();
+    if (!due.equals(Reseal.getDefaultInstance())) {
+      sendWithoutTime(Command.newBuilder().setReseal(due));
     }
   }
 

@@ -16,6 +16,7 @@ import org.highwater.identity.CoordinatorKeyFile;
 import org.highwater.identity.SecretsCipher;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.message.Reseal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,11 +138,25 @@ class DestinationSecretsTest extends TwoNodes {
         .isEqualTo(SECRET_URL);
     reseal();
     assertThat(snapshot()).doesNotContain("swordfish", "sesame");
-    assertThat(a.backend.secrets().dueChanges()).isEmpty();
+    assertThat(a.backend.secrets().dueChanges()).isEqualTo(Reseal.getDefaultInstance());
 
     note("a3", false);
     reseal();
     assertIsAsGiven(saved(a));
+  }
+
+  @Test
+  void aUrlThatIsAlsoTheCredentialOutlastsTheirEncryption() throws IOException {
+    put(SECRET_URL, BASIC.replace("open sesame", SECRET_URL));
+    issueKeys();
+    note("a1", true);
+
+    reseal();
+
+    assertThat(saved(a).getCredential()).isNotEqualTo(SECRET_URL);
+    assertThat(a.backend.secrets().opened(saved(a)).orElseThrow())
+        .extracting(AlertDestination::getUrl, AlertDestination::getCredential)
+        .containsExactly(SECRET_URL, SECRET_URL);
   }
 
   @Test

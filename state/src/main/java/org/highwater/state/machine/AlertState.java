@@ -37,6 +37,7 @@ import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.message.OpenEpoch;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.QueuedAlert;
+import org.highwater.state.message.Reseal;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedAlerts;
@@ -402,12 +403,13 @@ public final class AlertState {
   }
 
   /** Puts secrets in another form, of which no receiver learns. */
-  void reseal(Map<String, String> texts) {
+  void reseal(Reseal forms) {
     UnaryOperator<AlertDestination> change =
         one ->
             one.toBuilder()
-                .setUrl(texts.getOrDefault(one.getUrl(), one.getUrl()))
-                .setCredential(texts.getOrDefault(one.getCredential(), one.getCredential()))
+                .setUrl(forms.getUrlsOrDefault(one.getUrl(), one.getUrl()))
+                .setCredential(
+                    forms.getCredentialsOrDefault(one.getCredential(), one.getCredential()))
                 .build();
     destinations.replaceAll((_, one) -> change.apply(one));
     formerWebhooks.changeDestinations(change);

@@ -466,7 +466,7 @@ public final class ClusterState implements ReplicatedState {
           refreshCatalog();
         }
       }
-      case RESEAL -> parts.alerts.reseal(command.getReseal().getTextsMap());
+      case RESEAL -> parts.alerts.reseal(command.getReseal());
       case NOTE_SITE -> {
         parts.cluster.note(command.getNoteSite());
         refreshCatalog();

@@ -120,7 +120,7 @@ final class RandomCommands {
       case NOTE_CERTIFICATE ->
           command.setNoteCertificate(
               MemberCertificate.newBuilder().setName(name()).setSerial(small()));
-      case RESEAL -> command.setReseal(Reseal.newBuilder().putTexts(small(), small()));
+      case RESEAL -> command.setReseal(Reseal.newBuilder().putUrls(small(), small()));
       case SIGN_OUT -> command.setSignOut(true);
       case NOTE_SITE ->
           command.setNoteSite(MemberSite.newBuilder().setName(name()).setSite(small()));
