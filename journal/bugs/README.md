@@ -923,3 +923,4 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-5302](R-5302-a-restart-held-series-for-a-dead-switch.md). Beside a long-dead switch, a restart held every series for another 100 s
 - [H-5701](H-5701-encrypting-a-credential-overwrote-a-url.md). Encrypting a credential overwrote a URL with the same text
 - [H-5702](H-5702-rotate-through-a-link.md). Through a symbolic link, `cert rotate` left the old key in the deployed folder
+- [H-5703](H-5703-old-revisions-fired-no-alert.md). After a long silence, a rule with `--for` never fired for floods that the revisions showed

@@ -51,6 +51,10 @@ final class RevisionFollower
   /** After an outage, switches are asked for the reports of this many epochs at once. */
   static final int REVISED_EPOCHS = 64;
 
+  /** A silent switch's reports may come for every epoch of its claim. */
+  private static final int REMEMBERED_EPOCHS =
+      REVISED_EPOCHS + Epochs.LONGEST_CLAIM_MS / Epochs.LENGTH_MS;
+
   /** The query's published answers. Each method gives null for one that is not kept. */
   interface Answers {
     @Nullable Answer read(long epoch, int revision);
@@ -345,7 +349,7 @@ final class RevisionFollower
     if (revision > 0) {
       finalRevisions.put(epoch, revision);
     }
-    if (finalRevisions.size() > REVISED_EPOCHS) {
+    if (finalRevisions.size() > REMEMBERED_EPOCHS) {
       finalRevisions.pollFirstEntry();
     }
   }

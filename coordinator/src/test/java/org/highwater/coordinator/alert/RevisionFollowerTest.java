@@ -310,6 +310,20 @@ class RevisionFollowerTest {
         .containsExactly("firing");
   }
 
+  @Test
+  void aFloodThatIsRevisedInAfterTenMinutesFiresThoughEveryLaterEpochHasARevision() {
+    RevisionFollower follower = follower(ABSOLUTE, AlertProgress.getDefaultInstance());
+    for (int epoch = 0; epoch < 130; epoch++) {
+      publish(follower, answer(epoch, 0, "0", 100, 0));
+      publish(follower, answer(epoch, 1, "0-1", 100, 0));
+    }
+
+    assertThat(publish(follower, answer(3, 2, "0-1", 100, 200))).isEmpty();
+    assertThat(publish(follower, answer(4, 2, "0-1", 100, 200)))
+        .extracting(Alert::state)
+        .contains("firing");
+  }
+
   /** Nine epochs without switch 1, of which these two list the key. */
   private RevisionFollower afterAFloodIn(int one, int other) {
     RevisionFollower follower =
