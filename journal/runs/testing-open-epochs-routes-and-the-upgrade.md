@@ -37,3 +37,25 @@ The others' records held too: 34 attacks had the right incidents through 24 faul
 - Lists' versions are not limited while epochs are held open.
 - A cluster that is formed anew during an upgrade, for a restore, has the new wire version at once.
 - Seen once: a window's revision waited 28 s, where a plain query's came at once.
+
+## Three more, on the fixes
+
+Three further models each had about 30 minutes to read the fixes and break them, at a load of 120 to 240. They found 13 bugs, all in or beside those fixes.
+
+| fixes | finds | what held |
+| --- | --- | --- |
+| recovery, series, samples, the upgrade | L-5601, a fork of the log, and L-5602. Both came from the fix of L-3701 | An outage of 370 s lost no report of an old switch. 276 answers and revisions were right in a mixed fleet through faults |
+| revocation, secrets, the wait for a silent switch | H-5701 to H-5703 | Webhooks outlasted an upgrade, new keys, a lost disk, a resize and restores. Silences of 264 and 400 s lost nothing, and points never changed |
+| routes, envelopes | Q-5801 to Q-5808: five wrong routes, and three carpets that were dropped late or never | 60 keyed requests had the same replies through failovers. 209 distinct counts were right, and the proof for K-206 reads as sound |
+
+Much was only read: the fixes of PF-3004, L-3704, Y-1, Y-3203, R-961, K-3017 and V-5201, the syncs against a loss of power, and two revisions at once. No tester has seen the fixes of A-5402, A-5406 to A-5408, I-4801, O-5502, O-5504, O-5505, R-5302 or the console, nor those of these 13 finds.
+
+They also judged each test that those fixes had changed. The others are as strict, and these are **weaker**:
+
+- Three of `OutagesTest` bound when a dead switch's epochs are settled, where they bounded their end. Only one has a new bound on the end.
+- `JustClosedEpochTest` no longer asserts that a request does not wait under steady traffic, since it now does. Two of `RevokedClaimsTest` revoke a liar's certificate, where any served.
+- `ReportFilesTest` allows the files four times the disk. `ReplaceVoterIT` no longer runs `--sign-listed`. `ConsoleAccessIT` first waits for the sign-out to be noticed.
+- `QueryChoiceTest` asserts only the kind of the threshold that is chosen on idle samples.
+
+Small faults that stay: a plaintext secret remains in `store/ledger.pb` after its encryption, and restoring a backup from before the upgrade's end saves secrets in the clear until it is ended again. About 3,300 keyed refusals fill an owner's idempotency keys.
+By reading, an old switch gets no "send again" for an evicted epoch that lies beyond its masks.
