@@ -41,7 +41,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [Y-3203](Y-3203-one-large-step-stopped-every-series.md). One large step stopped every series, silently
 - [Y-3204](Y-3204-series-outgrew-their-budget.md). Series outgrew `history_megabytes`
 - [Y-3202](Y-3202-edits-cost-a-step-its-keys.md). Edits, even renames, cost a step its keys and its promised accuracy
-- [L-3701](L-3701-a-fast-clock-unseated-the-others.md). One fast clock unseated all the healthy voters
+- [L-3701](L-3701-a-fast-clock-unseated-the-others.md). One fast clock unseats all the healthy voters (open: its fix was taken back)
+- [L-5601](L-5601-two-machines-outvoted-the-third.md). Two machines that were put back outvoted the third (a narrower race is open)
+- [L-5602](L-5602-going-back-counted-as-a-reboot.md). Going back to 0.2.0 counted as a reboot
 - [PF-3004](PF-3004-an-old-disk-kept-a-cluster-down.md). One old disk kept a rebooted cluster down
 - [L-3704](L-3704-no-catching-up-on-short-disks.md). When all disks were short, a restarted follower never caught up
 - [K-204](K-204-wrong-voters-cost-live-input.md). While most voters' clocks are wrong, live input loses its epochs

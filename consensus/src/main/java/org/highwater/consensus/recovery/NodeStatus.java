@@ -61,11 +61,6 @@ public record NodeStatus(
     return stage == Stage.ASKING ? Run.NONE : table.own();
   }
 
-  NodeStatus withoutRun() {
-    return new NodeStatus(
-        table, Stage.ASKING, log, saved, remembers, heard, forming, salvage, testimony);
-  }
-
   /** Whether it takes part in Raft. */
   public boolean takesPart() {
     return stage == Stage.ADMITTED || stage == Stage.CAUGHT_UP;

@@ -78,9 +78,6 @@ public final class Recovery {
   /** The runs that answered the last poll of this node's run. */
   private Map<String, Run> told = Map.of();
 
-  /** The runs that had long enough been suspected of losing time when the last poll ended. */
-  private Map<String, Run> toJudge = Map.of();
-
   /** Those that have polled this node since it learned that a later disk had its address. */
   private final Set<String> callers = new HashSet<>();
 
@@ -212,17 +209,11 @@ public final class Recovery {
         witnesses.about(table.cluster()).orElse(null));
   }
 
-  /**
-   * What to reply to that node's poll, given this one's {@link #status}. A voter with a suspect
-   * counts for no start, since the starting node may have no earlier time of the suspect, and would
-   * follow it.
-   */
-  public synchronized NodeStatus replyTo(String peer, NodeStatus own) {
+  /** Call it once this node has learned that caller's table. */
+  public synchronized void onPolledBy(String peer) {
     if (seats.wasReplacedAt(address)) {
       callers.add(peer);
     }
-    boolean isVoter = own.cluster().seats().contains(own.name());
-    return isVoter && !seats.suspects(0).isEmpty() ? own.withoutRun() : own;
   }
 
   private SeatTable sync() throws IOException {
@@ -259,7 +250,6 @@ public final class Recovery {
   public synchronized Optional<StartDecision> onPoll(
       NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) throws IOException {
     replies.forEach(reply -> seats.learn(reply.table()));
-    judgeSuspects(self, replies);
     if (stage == Stage.CLAIMING
         && !self.log().holdsLog()
         && belongsElsewhere(self, replies, ordered)) {
@@ -272,28 +262,6 @@ public final class Recovery {
     }
     boolean waits = minLog.equals(LogPosition.BEYOND) && !(decision instanceof StartDecision.Admit);
     return waits ? Optional.of(decision) : Optional.empty();
-  }
-
-  private void judgeSuspects(NodeStatus self, List<NodeStatus> replies) throws IOException {
-    Map<String, Run> suspects = seats.suspects(Seats.HEARD_FOR_MS);
-    for (Map.Entry<String, Run> suspect : suspects.entrySet()) {
-      String seat = suspect.getKey();
-      if (suspect.getValue().equals(toJudge.get(seat))) {
-        switch (LostTimeVerdict.on(seat, self, replies)) {
-          case END -> {
-            LOG.warn("Ending the run of {}, whose machine was suspended or put back", seat);
-            seats.end(seat, suspect.getValue());
-            sync();
-          }
-          case EXCUSE -> {
-            LOG.warn("This machine's monotonic clock has gained time on that of {}", seat);
-            seats.excuse(seat, suspect.getValue());
-          }
-          case UNDECIDED -> {}
-        }
-      }
-    }
-    toJudge = seats.suspects(Seats.HEARD_FOR_MS);
   }
 
   /** Nothing ties an empty disk to a cluster that was given up before it could enter. */

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.highwater.core.time.Clock;
@@ -29,7 +28,6 @@ public final class Seats {
 
   private final String self;
   private final Clock clock;
-  private final LongSupplier slewedMs;
   private final Map<String, Run> runs = new TreeMap<>();
   private final Map<String, SeatTable.Location> locations = new HashMap<>();
   private final Map<String, ClockOffset> offsets = new HashMap<>();
@@ -45,18 +43,9 @@ public final class Seats {
 
   private long silenceToldMs;
 
-  /** For a clock that shows no slew. */
   public Seats(String self, Clock clock) {
-    this(self, clock, () -> 0);
-  }
-
-  /**
-   * @param slewedMs as {@link ClockSlew#forwardMs}
-   */
-  public Seats(String self, Clock clock, LongSupplier slewedMs) {
     this.self = self;
     this.clock = clock;
-    this.slewedMs = slewedMs;
   }
 
   /** To send with a message. */
@@ -80,10 +69,11 @@ public final class Seats {
       long nowMs = clock.monotonicMs();
       ClockOffset known = offsets.get(peer);
       if (known == null || !known.run().equals(run)) {
-        offsets.put(peer, new ClockOffset(run, sentMs - nowMs, nowMs, false, slewedMs.getAsLong()));
+        offsets.put(peer, new ClockOffset(run, sentMs - nowMs, nowMs));
+      } else if (known.isBrokenBy(sentMs - echoMs, nowMs)) {
+        runs.put(peer, run.end());
       } else {
-        offsets.put(
-            peer, known.within(sentMs - nowMs, sentMs - echoMs, nowMs, slewedMs.getAsLong()));
+        offsets.put(peer, known.within(sentMs - nowMs, sentMs - echoMs, nowMs));
       }
     }
   }
@@ -93,37 +83,9 @@ public final class Seats {
     return vector.cluster() == cluster.id() && holds(self, run()) && holds(peer, vector.sender());
   }
 
-  /** Whether that is the seat's highest run, and no suspect. Any run will do for a non-voter. */
+  /** Whether that is the seat's highest run. Any run will do for a non-voter. */
   public synchronized boolean holds(String name, Run run) {
-    return !run.equals(Run.NONE) && run.equals(runs.getOrDefault(name, run)) && !isSuspect(name);
-  }
-
-  private boolean isSuspect(String seat) {
-    ClockOffset offset = offsets.get(seat);
-    return offset != null && offset.broken() && offset.run().equals(runs.get(seat));
-  }
-
-  /**
-   * The runs that seem to have lost time, by seat, if this node first saw that at least so long
-   * ago. It refuses their messages, and tells nobody, until each is {@linkplain #end ended} or
-   * {@linkplain #excuse excused}.
-   */
-  public synchronized Map<String, Run> suspects(long forMs) {
-    long nowMs = clock.monotonicMs();
-    return offsets.entrySet().stream()
-        .filter(
-            seat -> isSuspect(seat.getKey()) && Math.abs(nowMs - seat.getValue().atMs()) >= forMs)
-        .collect(Collectors.toMap(Map.Entry::getKey, seat -> seat.getValue().run()));
-  }
-
-  /** Every node that hears from this one will refuse that run. */
-  public synchronized void end(String seat, Run run) {
-    runs.replace(seat, run, run.end());
-  }
-
-  /** It was this machine's clock that moved, so that run's is measured afresh. */
-  public synchronized void excuse(String seat, Run run) {
-    offsets.computeIfPresent(seat, (key, known) -> known.run().equals(run) ? null : known);
+    return !run.equals(Run.NONE) && run.equals(runs.getOrDefault(name, run));
   }
 
   /** Whether this process speaks as a run that has been ended or succeeded. */

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.highwater.consensus.raft.NodeContext;
 import org.highwater.consensus.recovery.DiskContents;
@@ -98,7 +97,7 @@ final class Polls {
 
   /** Sends the requests. The result completes when each has been answered or given up. */
   CompletableFuture<Poll> start() throws IOException {
-    Said own = say(UnaryOperator.identity());
+    Said own = say();
     byte[] request = JSON.writeValueAsBytes(own);
     Links links = context.links();
     int timeoutMs =
@@ -139,7 +138,8 @@ final class Polls {
     if (said.status().stage() == NodeStatus.Stage.CAUGHT_UP) {
       calledUntilMs = context.clock().monotonicMs() + CALLED_FOR_MS;
     }
-    return JSON.writeValueAsBytes(say(own -> recovery.replyTo(peer, own)));
+    recovery.onPolledBy(peer);
+    return JSON.writeValueAsBytes(say());
   }
 
   /** Whether a node that is caught up has lately looked for this one here. */
@@ -159,7 +159,7 @@ final class Polls {
     return contradicting.contains(peer) || contradicted.contains(peer);
   }
 
-  private Said say(UnaryOperator<NodeStatus> told) throws IOException {
+  private Said say() throws IOException {
     ClusterIdentity cluster = context.seats().cluster();
     Trail.Claim claim = context.replica().trail().claim().orElse(null);
     LogPosition applied = claim == null ? LogPosition.NONE : claim.last().position();
@@ -170,7 +170,7 @@ final class Polls {
     }
     List<String> revocations =
         context.revoked().all().signed().list().stream().map(Revocation::line).toList();
-    return new Said(told.apply(status), revocations, claim, Set.copyOf(contradicting));
+    return new Said(status, revocations, claim, Set.copyOf(contradicting));
   }
 
   private Optional<Said> hear(String peer, byte[] bytes) {

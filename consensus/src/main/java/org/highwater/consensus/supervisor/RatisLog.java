@@ -42,7 +42,6 @@ import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.SwitchWitnesses;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.recovery.Witnesses;
-import org.highwater.consensus.seats.ClockSlew;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDigest;
@@ -155,7 +154,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       boolean hasSwitches)
       throws IOException {
     LogDisk disk = new LogDisk(settings.dataDir(), clock, state::verify);
-    Seats seats = new Seats(settings.name(), clock, ClockSlew::forwardMs);
+    Seats seats = new Seats(settings.name(), clock);
     Replica replica = new Replica(state);
     StoredRevocations revoked =
         new StoredRevocations(

@@ -48,7 +48,6 @@ record Bounds(
     DROPPING_VOTES,
     DISPLACEMENT,
     MONOTONIC_TIME,
-    EXCUSE_BY_MAJORITY,
     SAME_ADDRESS,
     /** No rule of recovery, but limit A: faults do not erase the last copy of a fact. */
     LAST_COPY

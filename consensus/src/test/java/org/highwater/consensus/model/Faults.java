@@ -45,9 +45,6 @@ final class Faults {
     if (now.twinSeat() < 0 && bounds.allowed().contains(Act.CLONE)) {
       start(Act.CLONE, now.seats, machine);
     }
-    if (bounds.allowed().contains(Act.FAST_CLOCK)) {
-      after(Act.FAST_CLOCK, number, machine).ifPresent(next -> gainTime(next, number));
-    }
     for (int seat = 0; seat < now.seats && !bounds.has(Rule.IGNORING_FINS); seat++) {
       if (seat != machine.seat) {
         Machine misled = machine.clone();
@@ -55,18 +52,6 @@ final class Faults {
         swap(Act.FIN, number, misled, seat);
       }
     }
-  }
-
-  /** To a machine whose clock has gained time, all that it has met seem to have lost some. */
-  private void gainTime(World next, int number) {
-    Machine fast = next.machines[number];
-    for (int other = 0; other < next.machines.length; other++) {
-      Machine met = next.machines[other];
-      if (met.seat != fast.seat && fast.runs[met.seat] == met.run) {
-        next.edit(other).noticedBy |= fast.bit();
-      }
-    }
-    steps.add(new Step(Act.FAST_CLOCK, number, 0, next));
   }
 
   private void harmDisk(int number) {

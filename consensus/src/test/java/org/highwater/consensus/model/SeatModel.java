@@ -35,7 +35,6 @@ final class SeatModel {
       model.countAsEmpty(from);
       for (int to = 0; to < now.machines.length; to++) {
         model.messages(from, to);
-        model.excuse(from, to);
       }
     }
     return model.steps;
@@ -65,25 +64,6 @@ final class SeatModel {
     }
   }
 
-  /** The observer takes the suspect's loss of time for a gain of its own. */
-  private void excuse(int observer, int suspect) {
-    Machine accused = now.machines[suspect];
-    int doubters = accused.noticedBy;
-    if ((doubters & now.machines[observer].bit()) == 0) {
-      return;
-    }
-    int accepting = 0;
-    for (Machine one : now.machines) {
-      boolean accepts = (doubters & one.bit()) == 0 && one.runs[accused.seat] == accused.run;
-      accepting |= accepts && one.stage == Stage.CAUGHT_UP ? one.bit() : 0;
-    }
-    if (Integer.bitCount(accepting) > now.seats / 2 || !bounds.has(Rule.EXCUSE_BY_MAJORITY)) {
-      World next = now.clone();
-      next.edit(suspect).noticedBy &= ~now.machines[observer].bit();
-      steps.add(new Step(Act.EXCUSE, observer, suspect, next));
-    }
-  }
-
   /** Each machine has an address of its own, so a seat's only machine had the later disk too. */
   private void countAsEmpty(int number) {
     Machine machine = now.machines[number];
@@ -95,10 +75,7 @@ final class SeatModel {
     }
   }
 
-  /**
-   * The receiver merges the sender's runs. Returns whether it may act on the message. A message
-   * that is refused while its sender is only suspected of losing time is one that was lost.
-   */
+  /** The receiver merges the sender's runs. Returns whether it may act on the message. */
   private boolean hear(Machine sender, Machine receiver) {
     if ((sender.noticedBy & receiver.bit()) != 0) {
       receiver.runs[sender.seat] = Math.max(receiver.runs[sender.seat], sender.run | Machine.ENDED);

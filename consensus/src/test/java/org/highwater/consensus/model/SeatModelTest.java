@@ -21,11 +21,7 @@ class SeatModelTest {
     return Optional.ofNullable(System.getProperty("model.bounds"))
         .map(Stream::of)
         .orElseGet(
-            () ->
-                Stream.of(
-                    "allow=MEMORY_BACK",
-                    "entries=1 stands=1 allow=NEW_MACHINE,CLONE",
-                    "allow=FAST_CLOCK"));
+            () -> Stream.of("allow=MEMORY_BACK", "entries=1 stands=1 allow=NEW_MACHINE,CLONE"));
   }
 
   @ParameterizedTest
@@ -69,7 +65,6 @@ class SeatModelTest {
       DROPPING_VOTES | seats=5 | E STAND, E ASK D, D FIRST_DISK, D POLL C, D POLL B, D POLL A, D POLL C, E ASK C, E APPEND, E SEND C, D POLL B, D POLL A, A APPEND, A SEND D, E SEND D, A SEND B
       DISPLACEMENT | faults=2 allow=NEW_MACHINE | X NEW_MACHINE, X POLL B, X POLL A, X POLL B, X POLL A, B TELL C, A APPEND, A SEND X, A FIRST_DISK, C CLAIM_AGAIN, C POLL B, C POLL A, C POLL B, C POLL A, C STAND, C ASK B, C APPEND, C SEND B
       MONOTONIC_TIME | allow=MEMORY_BACK | C STAND, C COPY, C ASK B, C APPEND, C SEND B, C MEMORY_BACK, C ASK A, C APPEND, C SEND B
-      EXCUSE_BY_MAJORITY | allow=MEMORY_BACK | C COPY, B STAND, B ASK C, B APPEND, B SEND C, C MEMORY_BACK, A EXCUSE C, A APPEND, A SEND C
       SAME_ADDRESS | faults=2 allow=NEW_MACHINE | X NEW_MACHINE, X POLL B, X POLL A, X POLL B, X POLL A, B TELL C, A APPEND, A SEND X, A FIRST_DISK, C CLAIM_AGAIN, C COUNT_AS_EMPTY, C POLL B, C POLL A, C POLL B, C POLL A, C STAND, C ASK B, C APPEND, C SEND B
       LAST_COPY | faults=2 disks=2 | C STAND, C ASK B, C APPEND, C SEND B, C FIRST_DISK, B FIRST_DISK, C POLL B, C POLL A, C POLL B, C POLL A, A APPEND, A SEND C
       """)

@@ -16,7 +16,6 @@ record Step(Act act, int machine, int other, World next) {
     SEND_REPLY_LOST,
     APPEND,
     CLAIM_AGAIN,
-    EXCUSE,
     COUNT_AS_EMPTY,
     STAND,
     REBOOT,
@@ -28,7 +27,6 @@ record Step(Act act, int machine, int other, World next) {
     NEW_MACHINE,
     CLONE,
     MEMORY_BACK,
-    FAST_CLOCK,
     FIN;
 
     boolean isMessage() {
@@ -46,7 +44,6 @@ record Step(Act act, int machine, int other, World next) {
 
   @Override
   public String toString() {
-    boolean namesTwo = act.isMessage() || act == Act.EXCUSE;
-    return next.nameOf(machine) + " " + act + (namesTwo ? " " + next.nameOf(other) : "");
+    return next.nameOf(machine) + " " + act + (act.isMessage() ? " " + next.nameOf(other) : "");
   }
 }

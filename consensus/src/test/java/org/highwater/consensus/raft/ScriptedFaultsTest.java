@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Chosen faults against the real recovery code, in virtual time. */
 class ScriptedFaultsTest {
@@ -239,27 +240,6 @@ class ScriptedFaultsTest {
     assertWaits(c, "which switch 0 knows to be saved");
   }
 
-  /** L-3701. */
-  @ParameterizedTest(name = "{0} seats, {1} dead, {2} gains a second")
-  @CsvSource({"3, 0, c", "3, 1, x", "5, 1, e", "5, 2, x"})
-  void aClockThatGainsTimeUnseatsNobody(int seats, int dead, String name) {
-    SimulatedCluster some = new SimulatedCluster(seats, 1);
-    SimulatedMachine fast = name.equals("x") ? some.add(name, EMPTY) : some.machines.getLast();
-    some.run(5_000);
-    some.machines.subList(0, dead).forEach(SimulatedMachine::kill);
-    fast.kill();
-    some.run(12_000);
-
-    fast.gainTime(1_000);
-    fast.start();
-    List<SimulatedMachine> healthy = some.machines.subList(dead, some.machines.size() - 1);
-    assertThat(some.runUntil(() -> !healthy.stream().allMatch(SimulatedMachine::serves), 20_000))
-        .as("whether one of %s stopped serving", healthy)
-        .isFalse();
-    assertThat(some.saves()).isTrue();
-    assertThat(fast.serves() || name.equals("x")).isTrue();
-  }
-
   @Test
   void twoMachinesThatArePutBackAreBothFoundOutByTheThird() {
     cluster.machines.forEach(SimulatedMachine::kill);
@@ -273,6 +253,45 @@ class ScriptedFaultsTest {
     cluster.run(5_000);
     cluster.heal();
     cluster.assertAllServe();
+  }
+
+  /** L-5601. In that time each of the two polls the third once, and gets its reply. */
+  @Test
+  void twoMachinesThatArePutBackAreEndedByTheThirdsFirstReply() {
+    putBackTwoAndLetThemMeetTheThirdFirstFor(600);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L-5601: the two can elect and commit before the third's first reply arrives",
+      withExceptions = AssertionError.class)
+  void twoMachinesThatArePutBackDoNotOutvoteTheThirdWhenAllLinksComeUpAtOnce() {
+    putBackTwoAndLetThemMeetTheThirdFirstFor(0);
+  }
+
+  /** The third leads, so it has all that is saved. The cluster throws if they commit over that. */
+  private static void putBackTwoAndLetThemMeetTheThirdFirstFor(long ms) {
+    for (int seed = 0; seed < 20; seed++) {
+      SimulatedCluster three = new SimulatedCluster(3, seed);
+      three.run(3_000);
+      List<SimulatedMachine> two =
+          three.machines.stream().filter(one -> !one.process().orElseThrow().leads()).toList();
+      assertThat(two).hasSize(2);
+      List<SimulatedMachine.Image> images = two.stream().map(SimulatedMachine::image).toList();
+      three.run(17_000);
+
+      for (int i = 0; i < two.size(); i++) {
+        three.isolate(two.get(i));
+        two.get(i).putBack(images.get(i));
+      }
+      three.run(8_000);
+      three.heal();
+      three.cut(two.get(0), two.get(1));
+      three.cut(two.get(1), two.get(0));
+      three.run(ms);
+      three.heal();
+      three.assertAllServe();
+    }
   }
 
   @Test

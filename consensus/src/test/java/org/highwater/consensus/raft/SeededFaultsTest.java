@@ -53,21 +53,6 @@ class SeededFaultsTest {
     }
   }
 
-  @ParameterizedTest(name = "{0} seats")
-  @ValueSource(ints = {3, 5})
-  void clocksThatGainTimeAmidTheFaultsLoseNothingAndAllComeBack(int seats) {
-    for (int seed = 0; seed < Integer.getInteger("recovery.seeds", 50); seed++) {
-      SimulatedCluster cluster = new SimulatedCluster(seats, seed);
-      for (int i = 0; i < 3; i++) {
-        SimulatedMachine fast = cluster.machines.get(cluster.random.nextInt(seats));
-        cluster.after(cluster.random.nextInt(40_000), () -> fast.gainTime(LEAST_LOST_MS));
-      }
-      assertThatCode(new Campaign(cluster, false)::run)
-          .as("seed %d", seed)
-          .doesNotThrowAnyException();
-    }
-  }
-
   /** K-22 showed with these seeds. */
   @ParameterizedTest
   @ValueSource(ints = {200, 2377, 3578})

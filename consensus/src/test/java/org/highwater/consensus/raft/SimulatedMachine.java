@@ -91,11 +91,6 @@ final class SimulatedMachine implements Recovery.Disk, DurabilityMark.Memory {
     restartWith(other);
   }
 
-  /** As when the time service slews a slow clock while no message shows that to the others. */
-  void gainTime(long ms) {
-    bootedMs -= ms;
-  }
-
   Image image() {
     return new Image(disk, mark, clock.monotonicMs(), cluster.nowMs());
   }

@@ -175,7 +175,8 @@ final class SimulatedProcess {
 
   private NodeStatus answer(NodeStatus caller) throws IOException {
     seats.learn(caller.table());
-    return recovery.replyTo(caller.name(), status());
+    recovery.onPolledBy(caller.name());
+    return status();
   }
 
   private NodeStatus status() throws IOException {
@@ -380,7 +381,7 @@ final class SimulatedProcess {
     return log().subList(0, length).stream().anyMatch(entry -> entry.id() == id);
   }
 
-  private boolean leads() {
+  boolean leads() {
     return votes != null && leadTerm == term();
   }
 

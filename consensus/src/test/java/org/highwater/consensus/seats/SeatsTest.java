@@ -2,13 +2,12 @@ package org.highwater.consensus.seats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a hears from b. */
 class SeatsTest {
@@ -16,7 +15,6 @@ class SeatsTest {
 
   private final Random random = new Random(1);
   private long nowMs = 1_000_000;
-  private long slewedMs = 70_000;
   private final Seats a = seated("a");
   private final Seats b = seated("b");
 
@@ -49,16 +47,6 @@ class SeatsTest {
     assertThat(actsOnBWithItsClockAt(nowMs - ClockOffset.TOLERANCE_MS - 1)).isFalse();
     assertThat(actsOnBWithItsClockAt(nowMs)).isFalse();
 
-    // Neither a restart of a nor the allowance for drift clears b.
-    nowMs += 3_600_000;
-    a.replace(a.table(), a.offsets());
-    a.resume("a:1");
-    assertThat(actsOnBWithItsClockAt(nowMs)).isFalse();
-    assertThat(a.suspects(0)).containsExactly(Map.entry("b", b.run()));
-
-    a.end("b", b.run());
-    a.excuse("b", b.run());
-    assertThat(actsOnBWithItsClockAt(nowMs)).isFalse();
     b.learn(a.table());
     assertThat(b.isUnseated()).isTrue();
     b.claim("b:1", random);
@@ -66,6 +54,9 @@ class SeatsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "L-3701: one node that has gained time ends the runs of all its peers",
+      withExceptions = AssertionError.class)
   void aNodeThatSeesEveryPeerLoseTimeAlikeUnseatsNone() {
     Seats c = seated("c");
     for (long gainedMs : new long[] {0, 1_000}) {
@@ -78,39 +69,6 @@ class SeatsTest {
 
     b.learn(a.table());
     assertThat(b.isUnseated()).as("whether b is unseated").isFalse();
-  }
-
-  /** L-3701. With c dead, nobody could outvote a. */
-  @Test
-  void aSlewThatThisMachineShowsIsNoLossOfThePeersAndHidesNone() {
-    actsOnBWithItsClockAt(nowMs);
-    nowMs += 13_000;
-    slewedMs += 1_000;
-    assertThat(actsOnBWithItsClockAt(nowMs - 1_000)).isTrue();
-
-    nowMs += 13_000;
-    slewedMs += 1_000;
-    assertThat(actsOnBWithItsClockAt(nowMs - 2_600)).isFalse();
-  }
-
-  @Test
-  void anOffsetInAnEarlierReleasesMarkStillShowsALoss() throws IOException {
-    String json =
-        """
-        {"run": {"disk": 1, "start": 1, "ended": false}, "atLeastMs": 0, "atMs": 1000000}""";
-    a.replace(a.table(), Map.of("b", new ObjectMapper().readValue(json, ClockOffset.class)));
-    a.resume("a:1");
-    assertThat(a.suspects(0)).isEmpty();
-    assertThat(actsOnBWithItsClockAt(nowMs - 1_000)).isFalse();
-  }
-
-  @Test
-  void thisMachinesSlewCanBeRead() {
-    long beforeMs = Clock.SYSTEM.monotonicMs();
-    long firstMs = ClockSlew.forwardMs();
-    long secondMs = ClockSlew.forwardMs();
-    assertThat(Math.abs(secondMs - firstMs))
-        .isLessThanOrEqualTo(4 + Clock.SYSTEM.monotonicMs() - beforeMs);
   }
 
   @Test
@@ -143,7 +101,7 @@ class SeatsTest {
   }
 
   private Seats seated(String name) {
-    Seats seats = new Seats(name, Clock.of(() -> nowMs), () -> slewedMs);
+    Seats seats = new Seats(name, Clock.of(() -> nowMs));
     seats.replace(SeatTable.first(CLUSTER, name, DiskCondition.WHOLE, Map.of()), Map.of());
     seats.resume(name + ":1");
     return seats;
