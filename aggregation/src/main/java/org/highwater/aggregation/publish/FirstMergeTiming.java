@@ -36,8 +36,11 @@ public final class FirstMergeTiming {
 
   private List<String> lastHomes = List.of();
 
-  /** The last in which an aggregator lost its switches. A suspicion alone moves none. */
-  private long epochOfLoss;
+  /**
+   * By the cluster's clock, when an aggregator last lost its switches. A suspicion alone moves
+   * none.
+   */
+  private long lossMs;
 
   /** How many switches of the last closed epoch the view has whole. */
   private int whole;
@@ -78,7 +81,7 @@ public final class FirstMergeTiming {
       schedule = budget.schedule(linksAfter(open - 1, catalog));
     }
     List<String> now = mesh.homes();
-    epochOfLoss = now.containsAll(lastHomes) ? epochOfLoss : open;
+    lossMs = now.containsAll(lastHomes) ? lossMs : mesh.time().nowMs();
     lastHomes = now;
   }
 
@@ -114,7 +117,7 @@ public final class FirstMergeTiming {
     }
     // A switch that has lost its home has the next epoch's uplink to make up too.
     boolean hasLoss =
-        (epochOfLoss >= epoch - 1 && expected.isAnySending(awaited))
+        (lossMs >= Epochs.startMs(epoch - 1) && expected.isAnySending(awaited))
             || isAnyOutside(among, awaited, epoch, catalog);
     int waitMs = hasLoss ? schedule.lastMergeMs() : schedule.cutoffMs();
     return Math.min(steadyMs, sinceCloseMs(epoch)) >= waitMs ? Trigger.CUTOFF : null;
@@ -175,7 +178,7 @@ public final class FirstMergeTiming {
 
   /**
    * Whether the seals have stopped coming. A large epoch has no other last resort, so its first
-   * waits for * that only until the time of the fallback.
+   * waits for that only until the time of the fallback.
    */
   boolean isTimeForProvisionalMerge(long epoch, BitSet available, boolean isFirst) {
     long nowMs = mesh.time().nowMs();
@@ -187,8 +190,18 @@ public final class FirstMergeTiming {
         nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS
             && sinceCloseMs(epoch) >= schedule.quietMs();
     return whole > 0
-        && (isQuiet || (isFirst && isLarge(epoch) && sinceCloseMs(epoch) >= schedule.fallbackMs()))
+        && (isQuiet || (isFirst && isLarge(epoch) && sinceCloseMs(epoch) >= fallbackMs(epoch)))
         && sinceCloseMs(epoch) < Math.min(schedule.lastMergeMs(), mesh.sinceOutageMs());
+  }
+
+  /**
+   * The switches of an aggregator that is lost at the close begin their last window anew when that
+   * is noticed. A merge that began just before its end would lack most of them.
+   */
+  private int fallbackMs(long epoch) {
+    boolean isLossAtClose = lossMs > Epochs.closeMs(epoch) - TimeBudget.UPLINK_WINDOW_MS;
+    int failoverMs = isLossAtClose ? budget.suspicionMs() : 0;
+    return Math.min(schedule.fallbackMs() + failoverMs, schedule.cutoffMs());
   }
 
   boolean isLarge(long epoch) {

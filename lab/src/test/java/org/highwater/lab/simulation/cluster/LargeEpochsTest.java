@@ -162,6 +162,25 @@ class LargeEpochsTest {
     }
   }
 
+  /**
+   * The seals come one by one until just after the fallback, as those of moved switches do. One
+   * never comes, so the wait does not end early.
+   */
+  @Test
+  void switchesThatALossAtTheCloseDelaysAreInTheProvisionalMerge() {
+    SimulatedCluster cluster = started(7);
+    cluster.coordinators.forEach(each -> each.taskMs = 250);
+    DeviceSet healthy = holdUp(cluster, Straggler.DIES, EPOCH);
+    cluster.network.crash(cluster.coordinatorHosts().get(2), false);
+    cluster.network.crash(cluster.coordinatorHosts().get(4), false);
+    for (int each = 1; each < cluster.switches.size(); each++) {
+      cluster.switches.get(each).pause(700 + 80 * each);
+    }
+    cluster.timeline.runUntil(Epochs.closeMs(EPOCH + 1));
+
+    assertThat(faultsOf(cluster, EPOCH, healthy)).isEmpty();
+  }
+
   /** Each merge takes about 5 s for a minute. */
   @Test
   void answersAreOnTimeAndWholeFromTheFirstEpochAfterAShortageOfProcessors() {
