@@ -8,3 +8,6 @@ A merge that loses a participant is begun anew, and a provisional merge that has
 [An answer from each aggregator's first message](../answers-from-first-messages.md) was simulated for this, and would not be `ok`. A second merge that keeps the survivors' scans has not been tried.
 
 `LargeEpochsTest.twoCoordinatorsThatDieInAStormCostNeitherTheDeadlineNorASwitch` is marked.
+
+**Narrowed for deaths at a close.** In three of eight [recorded storms](../runs/twelve-storms-with-two-killed.md) that epoch lacked 3 to 39% of the switches. Where that was traced, the provisional merge began while the moved ones were arriving. It now allows for the failover, which costs it 280 ms of margin.
+`LargeEpochsTest.switchesThatALossAtTheCloseDelaysAreInTheProvisionalMerge` fails without that. Three of four storms with it still failed, on a busier host: one by 13 switches, one with a merge of 2.8 s, and one with a wait of 4.8 s after the victims' return.

@@ -224,6 +224,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-3017](K-3017-an-overdue-epoch-got-no-turn.md). An epoch whose merge failed had no answer for as long as processors were short
 - [K-3029](K-3029-a-sites-return.md). The first epochs after a site's return are slow, and lack switches (open)
 - [K-3032](K-3032-unequal-sites.md). Admission assumes that aggregators take equal shares (open)
+- [K-3018](K-3018-the-rough-storm-collapsed.md). The rough storm with two coordinators killed collapsed (open)
+- [K-3013](K-3013-wrong-answers-in-a-storm.md), [K-208](K-208-a-recorded-storm-collapsed.md), [K-213](K-213-first-answers-without-a-switch.md). Wrong, missing and empty answers at full size (not reproduced)
 - [K-3030](K-3030-two-deaths-in-a-storm.md). When two of five coordinators die in a storm, that epoch can be late (open)
 - [K-3033](K-3033-cubic-across-sites.md). With the kernel's default, slight packet loss between sites made answers late
 - [R-1](R-1-stale-coordinator-gives-wrong-labels.md). A coordinator whose log was behind put the wrong labels into an `ok` answer

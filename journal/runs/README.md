@@ -7,6 +7,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 - [Results before 0.2.0](results-before-0.2.0.md)
 - [Intake and floods beside nfdump, pmacct and FastNetMon](intake-and-floods-beside-peers.md)
+- [Twelve recorded storms with two coordinators killed](twelve-storms-with-two-killed.md), of which five passed
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [The main job after the earlier sort](after-the-earlier-sort.md)
 - [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
