@@ -55,6 +55,8 @@ Our first plan was to discount every narrower query of the owner, with a rule or
 
 Three things are still as the remaining rules say. A carpet on a /24 drops its /16 if the rule for /24s went before the /16 was listed, or its query was cancelled before it listed the carpet. And a rule with another window or filter explains only the floods that it proves.
 
+A tester then found eight more, [Q-5801](bugs/Q-5801-a-pending-network-forgets-a-rule.md) to [Q-5808](bugs/Q-5808-a-forgotten-query-drops-the-network.md). Three came from these fixes, which had looked only for wrong routes, and left a real carpet undropped or late. Two are open, since a track remembers queries and not their floods.
+
 ## Cost
 
 - A carpet must pass the prefix's threshold by one host's threshold, and by the bounds' widths. Below that, or without a query for hosts, a person decides.

@@ -775,6 +775,14 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-5411](A-5411-a-network-between-two-edits.md). `apply` dropped a /16 between the edits of two thresholds
 - [A-5412](A-5412-a-filter-skips-the-wait.md). A carpet on one /24 dropped its /16 if the /24s had a filter and a longer window
 - [A-5413](A-5413-a-failover-loses-a-withdrawal.md). A withdrawal was lost in a failover while `mitigate` did not reply
+- [Q-5801](Q-5801-a-pending-network-forgets-a-rule.md). Removing the rule for /24s dropped a /16 that was listed but not yet firing
+- [Q-5802](Q-5802-one-network-keeps-a-rule-for-all.md). One listed /16 kept a removed rule alive for all others
+- [Q-5803](Q-5803-a-rule-for-tcp-delays-udp.md). A rule for TCP held back a UDP carpet's route for its whole window
+- [Q-5804](Q-5804-a-narrowed-filter-drops-the-network.md). Taking a flooded /24 out of its query's filter drops its /16
+- [Q-5805](Q-5805-a-last-answer-hides-a-carpet.md). A cancelled query's last answer hid a later, real carpet
+- [Q-5806](Q-5806-a-network-before-its-blocks-begin.md). One `apply` that added the rules for /24s and /16s dropped the /16
+- [Q-5807](Q-5807-apply-does-not-count-a-new-rule.md). `apply` dropped a /16 before it added the rule for /24s
+- [Q-5808](Q-5808-a-forgotten-query-drops-the-network.md). A /16 is dropped when the cancelled query for /24s passes its retention
 - [K-205](K-205-an-early-alert-resolved-in-mid-flood.md). After a failover an early alert was resolved in mid-flood
 - [K-214](K-214-large-customers-crowd-out-a-notice.md). Large customers crowd out a small one's early notice (open)
 - [K-215](K-215-floods-without-alerts-under-faults.md). Under faults, 8 of 20 floods had no alert by their end

@@ -294,7 +294,7 @@ public final class RuleChanges {
   /**
    * The caller's rules for routes that depend on more than one of the things that a rehearsal found
    * to change. A rule for prefixes also depends on the other queries for destinations, and on the
-   * other rules for routes.
+   * other rules for routes, those to be added too.
    *
    * @param edited the ids of the queries that are edited in place
    */
@@ -309,8 +309,17 @@ public final class RuleChanges {
             }
           }
         });
+    List<JsonNode> saved = ownRules();
+    Set<String> savedNames = saved.stream().map(RuleChanges::nameOf).collect(Collectors.toSet());
+    for (Rule rule : manifest.rules) {
+      String query = queryIds.getOrDefault(rule.query(), Optional.empty()).orElse(rule.query());
+      String name = query + " to " + rule.destination();
+      if (forRoutes.contains(rule.destination()) && !savedNames.contains(name)) {
+        ofAll.add("new rule " + name);
+      }
+    }
     Map<JsonNode, Set<String>> changes = new LinkedHashMap<>();
-    for (JsonNode rule : ownRules()) {
+    for (JsonNode rule : saved) {
       if (forRoutes.contains(rule.path("destination").asText())) {
         Query query =
             QueryJson.parse(client.query(rule.path("query").asText()).json().path("query"));

@@ -407,6 +407,25 @@ class RefusedChangesTest {
   }
 
   @Test
+  void aRuleForPrefixesIsPausedWhileItsQueryChangesAndANarrowerRuleIsAdded() throws IOException {
+    String own = FLOODS.replace("dst_ip", "dst_ip/16");
+    String other = savedAs("q-2", "other").replace("dst_ip", "dst_ip/24");
+    replies.put("GET /v1/queries", "{'queries': [" + own + ", " + other + "]}");
+    replies.put("GET /v1/queries/q-1", own);
+    replies.put("GET /v1/queries/q-2", other);
+    describeRule(SETTINGS);
+    allowEdits();
+    String queries =
+        LOWERED.replace("dst_ip", "dst_ip/16") + named("other").replace("dst_ip", "dst_ip/24");
+    assertThat(applyWithRules(queries, "{query: floods, to: bgp}, {query: other, to: bgp}"))
+        .isZero();
+    assertThat(ruleBodies).hasSize(3);
+    assertThat(ruleBodies.getFirst()).contains("\"paused\":true");
+    assertThat(ruleBodies.get(1)).contains("\"query\":\"q-2\"");
+    assertThat(ruleBodies.getLast()).contains("\"paused\":false");
+  }
+
+  @Test
   void aRefusedRunEndsItsPause() throws IOException {
     describeRule(SETTINGS);
     replies.put("POST /v1/queries/q-1/explain", "{'verdict': 'fits'}");

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.route;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,9 +12,11 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.coordinator.route.Listing.Target;
 import org.highwater.coordinator.route.SpreadFloods.Part;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.route.KeyTraffic;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Only the newest epoch that can be judged gives a first proof, and none in which the rule
  *       was paused. So no change of rules gives the past another meaning.
  *   <li>While the key is listed, a narrower rule that has gone still counts, and so does the last
- *       answer of its query. So nothing is proved because something else went away.
+ *       answer of its query while that is kept and has no successor.
  *   <li>A proof lasts for a hold-down once the key is listed without one, for whatever reason, and
  *       for a minute at most unless a peer was sent the route.
  * </ul>
@@ -109,8 +110,8 @@ public final class RouteEvidence {
     }
   }
 
-  /** Saves parsing answers again. It changes no verdict. */
-  private final NavigableMap<Long, Finding> findings = new TreeMap<>();
+  /** By remembered queries, and epoch. Saves parsing answers again, and changes no verdict. */
+  private final Map<Set<Long>, NavigableMap<Long, Finding>> findingsByMemory = new HashMap<>();
 
   /**
    * Returns {@code after} with a verdict in each firing track that needs one.
@@ -128,31 +129,36 @@ public final class RouteEvidence {
     if (Listing.destinationOf(stored.newest().query()).isEmpty()) {
       return after;
     }
-    Map<String, AlertTrack> earlier = judgedIn(before);
+    Map<String, AlertTrack> earlier =
+        before.getTracksList().stream()
+            .filter(RouteEvidence::isNoted)
+            .collect(Collectors.toMap(AlertTrack::getKey, track -> track));
     AlertProgress.Builder judged = after.toBuilder();
-    Judgement judgement = null;
+    Map<Set<Long>, Judgement> judgements = new HashMap<>();
     for (int i = 0; i < after.getTracksCount(); i++) {
       AlertTrack track = after.getTracks(i);
       if (needsProof(rule, stored, track)) {
-        if (judgement == null) {
-          judgement = new Judgement(rule, stored, earlier.values(), state, own, published);
-        }
-        AlertTrack last = earlier.get(track.getKey());
+        AlertTrack last = earlier.getOrDefault(track.getKey(), AlertTrack.getDefaultInstance());
+        Judgement judgement =
+            judgements.computeIfAbsent(
+                Set.copyOf(last.getNarrowerQueriesList()),
+                remembered -> new Judgement(rule, stored, remembered, state, own, published));
         boolean isSame =
-            last != null
-                && last.getSinceEpoch() == track.getSinceEpoch()
+            last.getSinceEpoch() == track.getSinceEpoch()
                 && last.getTraffic().equals(track.getTraffic());
-        AlertTrack verdict = last != null && isSame ? last : AlertTrack.getDefaultInstance();
+        AlertTrack verdict = isSame ? last : AlertTrack.getDefaultInstance();
         boolean hasStood =
             RouteWatch.wasSent(after, state.alerts().progressOf(rule), track.getKey());
-        judged.setTracks(i, judgement.on(track, verdict, hasStood));
-      } else if (isJudged(track)) {
+        judged.setTracks(
+            i,
+            track.getFiring()
+                ? judgement.on(track, verdict, hasStood)
+                : judgement.remembering(track).build());
+      } else if (isNoted(track)) {
         judged.setTracks(i, withoutVerdict(track));
       }
     }
-    if (judgement == null) {
-      findings.clear();
-    }
+    findingsByMemory.keySet().retainAll(judgements.keySet());
     return judged.build();
   }
 
@@ -175,6 +181,11 @@ public final class RouteEvidence {
     return track.getProvedEpoch() != 0 || !track.getUnproved().isEmpty();
   }
 
+  /** A track remembers narrower queries from its first listing, before it fires. */
+  private static boolean isNoted(AlertTrack track) {
+    return isJudged(track) || track.getNarrowerQueriesCount() > 0;
+  }
+
   /** Whether a key has been proved since, or has a route that it is no longer allowed. */
   public static boolean changesRoutes(AlertProgress before, AlertProgress after) {
     Map<String, AlertTrack> earlier = judgedIn(before);
@@ -192,7 +203,7 @@ public final class RouteEvidence {
 
   /** A range's host can fire on the run of a prefix around it, which shows nothing of the host. */
   private static boolean needsProof(AlertRule rule, StoredQuery stored, AlertTrack track) {
-    if (!track.getFiring() || track.getKind() != AlertTrack.Kind.KEY) {
+    if (track.getKind() != AlertTrack.Kind.KEY) {
       return false;
     }
     Query query = stored.at(track.getListedEpoch()).query();
@@ -218,7 +229,7 @@ public final class RouteEvidence {
         && report.getState() != RouteReport.State.WITHDRAWN;
   }
 
-  /** The verdicts at one moment. */
+  /** The verdicts at one moment, on the tracks that remember the same narrower queries. */
   private final class Judgement {
     private final AlertRule rule;
     private final StoredQuery stored;
@@ -227,6 +238,7 @@ public final class RouteEvidence {
     private final List<StoredQuery> forHosts;
     private final List<StoredQuery> forNarrowerRoutes;
     private final Set<Long> withRoutes;
+    private final NavigableMap<Long, Finding> findings;
     private final Map<Long, @Nullable Finding> current = new HashMap<>();
     private final long newestEpoch;
     private final long completeEpoch;
@@ -235,7 +247,7 @@ public final class RouteEvidence {
     Judgement(
         AlertRule rule,
         StoredQuery stored,
-        Collection<AlertTrack> verdicts,
+        Set<Long> remembered,
         ClusterState state,
         OwnAnswers own,
         Published published) {
@@ -254,10 +266,7 @@ public final class RouteEvidence {
               .filter(other -> other.getDestination().equals(rule.getDestination()))
               .map(AlertRule::getQuery)
               .collect(Collectors.toSet());
-      Set<Long> remembered =
-          verdicts.stream()
-              .flatMap(track -> track.getNarrowerQueriesList().stream())
-              .collect(Collectors.toSet());
+      findings = findingsByMemory.computeIfAbsent(remembered, _ -> new TreeMap<>());
       forNarrowerRoutes =
           others.stream()
               .filter(
@@ -323,7 +332,9 @@ public final class RouteEvidence {
         }
         if (finding.shown().contains(target)) {
           isShown |= refuted == 0;
-          boolean counts = (proved != 0 && hasStood) || (mayBegin && !wasPausedBefore(epoch));
+          boolean counts =
+              (proved != 0 && hasStood)
+                  || (mayBegin && !wasPausedBefore(epoch) && haveBegun(target, query, epoch));
           proved = counts && hasLasted(target, query, epoch, findingAt) ? epoch : proved;
         } else if (finding.refuted().contains(target)) {
           refuted = Math.max(refuted, epoch);
@@ -342,8 +353,7 @@ public final class RouteEvidence {
       boolean holds =
           unprovedThrough < proved + rule.getHoldDownEpochs()
               && (hasStood || proved >= oldestEpoch);
-      AlertTrack.Builder judged =
-          withoutVerdict(track).addAllNarrowerQueries(toRemember(track, last));
+      AlertTrack.Builder judged = remembering(track);
       if (proved != 0 && holds) {
         return judged.setProvedEpoch(proved).setRefutedSince(isRefuted).build();
       } else if (isShown) {
@@ -360,15 +370,14 @@ public final class RouteEvidence {
       return epoch - rule.getForEpochs() + 1 < rule.getRaisesFromEpoch();
     }
 
-    private List<Long> toRemember(AlertTrack track, AlertTrack last) {
-      return forNarrowerRoutes.stream()
-          .map(StoredQuery::number)
-          .filter(
-              number ->
-                  withRoutes.contains(number)
-                      || (track.getAbsentEpochs() == 0
-                          && last.getNarrowerQueriesList().contains(number)))
-          .toList();
+    /** The track with no verdict, and with the narrower queries that count for its next. */
+    AlertTrack.Builder remembering(AlertTrack track) {
+      return withoutVerdict(track)
+          .addAllNarrowerQueries(
+              forNarrowerRoutes.stream()
+                  .map(StoredQuery::number)
+                  .filter(number -> withRoutes.contains(number) || track.getAbsentEpochs() == 0)
+                  .toList());
     }
 
     private boolean canBeProved(Target target, Query query) {
@@ -399,17 +408,32 @@ public final class RouteEvidence {
 
     /** A narrower rule with a longer window can claim a flood only once that has filled it. */
     private int epochsToLast(Target target, Query query, long epoch) {
+      return claimantsOf(target, query, epoch)
+          .filter(other -> other.isActiveIn(epoch))
+          .mapToInt(other -> other.query().windowEpochs() - query.windowEpochs() + 1)
+          .reduce(rule.getForEpochs(), Math::max);
+    }
+
+    /** Nor can one claim it before its query's first epoch. */
+    private boolean haveBegun(Target target, Query query, long epoch) {
+      return claimantsOf(target, query, epoch).allMatch(other -> other.firstEpoch() <= epoch);
+    }
+
+    /** The narrower queries that could list a part of the target's traffic. */
+    private Stream<PlannedQuery> claimantsOf(Target target, Query query, long epoch) {
       Prefix prefix = target.prefix();
       return forNarrowerRoutes.stream()
-          .filter(other -> other.at(epoch).isActiveIn(epoch))
-          .map(other -> other.at(epoch).query())
-          .filter(other -> other.measure().equals(query.measure()))
-          .filter(other -> !KeyTraffic.countedIn(prefix, other.filter().dstIp()).isEmpty())
+          .map(other -> other.at(epoch))
+          .filter(other -> mayShareTraffic(other.query(), query))
+          .filter(other -> !KeyTraffic.countedIn(prefix, other.query().filter().dstIp()).isEmpty())
           .filter(
               other ->
-                  Listing.destinationOf(other).orElseThrow().longest(prefix.v6()) > prefix.length())
-          .mapToInt(other -> other.windowEpochs() - query.windowEpochs() + 1)
-          .reduce(rule.getForEpochs(), Math::max);
+                  Listing.destinationOf(other.query()).orElseThrow().longest(prefix.v6())
+                      > prefix.length());
+    }
+
+    private static boolean mayShareTraffic(Query one, Query other) {
+      return one.measure().equals(other.measure()) && !one.filter().excludes(other.filter());
     }
 
     /** A steady carpet moves between a range's lengths, so any part of its parent counts. */
@@ -468,12 +492,29 @@ public final class RouteEvidence {
         long last = Math.min(epoch, other.planned().lastEpoch());
         Query query = other.at(last).query();
         if (other.at(last).isActiveIn(last)
-            && query.measure().equals(wide.measure())
-            && (last < epoch || !Listing.countsPartsOf(query, wide))) {
+            && mayShareTraffic(query, wide)
+            && (last < epoch
+                ? !hasSuccessor(query, epoch, wide)
+                : !Listing.countsPartsOf(query, wide))) {
           revisions.put(other.number(), published.latestRevision(other.number(), last));
         }
       }
       return revisions;
+    }
+
+    /** Whether a narrower query has a whole window that shows what the ended one's keys get now. */
+    private boolean hasSuccessor(Query ended, long epoch, Query wide) {
+      for (StoredQuery other : forNarrowerRoutes) {
+        Query query = other.at(epoch).query();
+        if (other.at(epoch).isActiveIn(epoch)
+            && other.at(epoch - query.windowEpochs() + 1).firstEpoch()
+                <= epoch - query.windowEpochs() + 1
+            && Listing.destinationOf(query).equals(Listing.destinationOf(ended))
+            && (Listing.countsPartsOf(query, ended) || Listing.countsPartsOf(query, wide))) {
+          return true;
+        }
+      }
+      return false;
     }
 
     private Finding findingOf(Listing wide, Basis basis) {
@@ -511,7 +552,7 @@ public final class RouteEvidence {
     /**
      * What narrower rules with another window, filter or key drop, by as many of their answers as
      * cover the wide one's window. Null while one of those is awaited. A query that has ended
-     * counts with its last answers, since nothing shows that their floods are over.
+     * counts with its last answers, unless a successor shows whether their floods are over.
      */
     private @Nullable List<Part> floodsOfUnlikeRules(Listing wide, Set<Long> queries) {
       List<Part> floods = new ArrayList<>();

@@ -37,10 +37,12 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.ChangeAlertRule;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Delivered;
 import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RosterEntry;
 import org.highwater.state.message.RouteReport;
 import org.highwater.state.message.Tick;
+import org.highwater.state.model.AdmissionCodec;
 
 /**
  * Plays floods at three switches through the real state and outboxes, in virtual time, to a model
@@ -76,6 +78,8 @@ final class ModelRoutes implements AutoCloseable {
   /** The most that an estimate is off, as a share of the threshold. */
   double epsilon = 0.05;
 
+  long retentionMs = 3_600_000;
+  int revisableEpochs = 1_000;
   int routerDelayEpochs;
   int deathEpoch = Integer.MAX_VALUE;
   IntPredicate isOutage = epoch -> false;
@@ -135,6 +139,18 @@ final class ModelRoutes implements AutoCloseable {
     replica.request(
         Command.newBuilder()
             .setChangeAlertRule(ChangeAlertRule.newBuilder().setRule(rule).setPaused(isPaused)));
+  }
+
+  /** Edits the query to have the filter of another, which it cancels. */
+  void moveFilter(PlannedQuery from, PlannedQuery to) {
+    Query edited = to.query().withFilter(from.query().filter());
+    replica.request(
+        AdmissionCodec.editKeepingReservation(to, edited, state.catalog().plan().version()));
+    assertThat(state.queries().find(to.number()).orElseThrow().newest().query()).isEqualTo(edited);
+    cancel(from);
+    long version = state.catalog().plan().version();
+    replica.apply(
+        Command.newBuilder().setDelivered(Delivered.newBuilder().setPlanVersion(version)));
   }
 
   /** Removes its rules too, since no query of this model is ever past its last revision. */
@@ -225,8 +241,8 @@ final class ModelRoutes implements AutoCloseable {
         Command.newBuilder()
             .setTick(
                 Tick.newBuilder()
-                    .setRetentionMs(3_600_000)
-                    .setFirstRevisableEpoch(firstEpoch())
+                    .setRetentionMs(retentionMs)
+                    .setFirstRevisableEpoch(firstEpoch() + Math.max(0, now - revisableEpochs))
                     .setRoster(roster)));
   }
 
@@ -240,7 +256,7 @@ final class ModelRoutes implements AutoCloseable {
     }
     int revision = revisions.merge(epoch, 1, Integer::sum) - 1;
     List<PlannedQuery> shuffled = new ArrayList<>(queries);
-    shuffled.removeIf(query -> query.lastEpoch() < firstEpoch() + epoch);
+    shuffled.removeIf(query -> !query.isActiveIn(firstEpoch() + epoch));
     Collections.shuffle(shuffled, random);
     for (PlannedQuery query : shuffled) {
       replica.publish(answer(query, epoch, revision));
@@ -263,7 +279,8 @@ final class ModelRoutes implements AutoCloseable {
   }
 
   private Answer answer(PlannedQuery planned, int epoch, int revision) {
-    Query query = planned.query();
+    Query query =
+        state.queries().find(planned.number()).orElseThrow().at(firstEpoch() + epoch).query();
     int start = Math.max(0, epoch - query.windowEpochs() + 1);
     Map<Integer, DeviceSet> reports = new HashMap<>();
     for (int each = start; each <= epoch; each++) {
@@ -295,6 +312,10 @@ final class ModelRoutes implements AutoCloseable {
 
   /** The narrowest prefixes whose estimates pass. A key's second part is a port of 123. */
   private List<ListedKey> keysOf(Query query, Map<Prefix, Double> bytes) {
+    bytes
+        .keySet()
+        .removeIf(
+            host -> query.filter().not().dstIp().stream().anyMatch(spared -> spared.covers(host)));
     KeyPart part = query.key().getFirst();
     double threshold = query.threshold().value();
     double error = epsilon * threshold;

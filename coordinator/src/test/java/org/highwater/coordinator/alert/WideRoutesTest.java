@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a host's flood could drop its /24, beside a real carpet on the next /24. */
 class WideRoutesTest {
@@ -305,6 +306,120 @@ class WideRoutesTest {
     assertOnlyTheCarpetIsDropped(0, 9);
     model.runThrough(10);
     assertThat(model.routes()).contains(prefix("203.0.0.0/16"));
+  }
+
+  @Test
+  void aRemovedRuleCountsForANetworkThatWasListedButNotYetFiring() {
+    model.query("dst_ip", 10, 1);
+    AlertRule blocks = model.rule(model.query("dst_ip/24", 20, 1), 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 6, LONG);
+    model.changesLeader = epoch -> epoch == 4;
+    model.flood(CARPET, 200, 0, 0, EVER);
+    model.runThrough(3);
+    model.remove(blocks);
+    assertOnlyTheCarpetIsDropped(0, 12);
+  }
+
+  @Test
+  void aRemovedRuleDoesNotCountForANetworkThatIsListedLater() {
+    model.query("dst_ip", 10, 1);
+    AlertRule blocks = model.rule(model.query("dst_ip/24", 20, 1), 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(CARPET, 200, 0, 0, EVER);
+    model.flood("198.18.0.0/21", 480, 0, 6, EVER);
+    model.runThrough(3);
+    model.remove(blocks);
+    model.runThrough(6);
+    assertThat(model.routes()).containsExactly(prefix("198.18.0.0/16"));
+    model.runThrough(12);
+    assertThat(model.routes()).containsExactly(prefix("198.18.0.0/16"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "proto = udp, proto = tcp, 8",
+    "src_port = 53, src_port = 123, 8",
+    "src_ip IN 192.0.2.0/25, src_ip IN 192.0.2.128/25, 8",
+    "src_ip IN 192.0.2.0/25, src_ip IN 192.0.2.0/24, 13",
+    "proto = udp, src_port = 53, 13"
+  })
+  void aNetworkWaitsOnlyForTheWindowOfARuleThatCanCountItsTraffic(
+      String networks, String blocks, int droppedIn) {
+    model.query("dst_ip WHERE " + networks, 10, 1);
+    model.rule(model.query("dst_ip/16 WHERE " + networks, 40, 1), 1, LONG);
+    model.rule(model.query("dst_ip/24 WHERE " + blocks, 20, 6), 1, LONG);
+    model.flood("198.18.0.0/16", 160, 0, 8, EVER);
+    model.runThrough(14);
+    assertThat(wideRoutes()).extracting(Announcement::epoch).containsExactly(droppedIn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aCancelledQuerysLastAnswerGivesWayToTheAnswersOfItsSuccessor(int networkWindow) {
+    model.query("dst_ip", 10, 1);
+    model.query("dst_ip", 11, networkWindow);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, 1);
+    model.rule(blocks, 1, LONG);
+    model.rule(model.query("dst_ip/24", 25, 1), 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, networkWindow), 1, LONG);
+    model.flood(CARPET, 200, 0, 0, 12);
+    model.flood("203.0.0.0/16", 200, 0, 12, EVER);
+    model.runThrough(4);
+    model.cancel(blocks);
+    assertOnlyTheCarpetIsDropped(0, 11);
+    model.runThrough(12 + networkWindow - 1);
+    assertThat(model.routes()).contains(prefix("203.0.0.0/16"));
+  }
+
+  @Test
+  void aNetworksNewRuleWaitsForTheFirstAnswerOfANewQueryForItsBlocks() {
+    model.query("dst_ip", 10, 1);
+    PlannedQuery networks = model.query("dst_ip/16", 40, 1);
+    model.flood(CARPET, 120, 0, 0, EVER);
+    model.flood("198.18.0.0/16", 160, 0, 0, EVER);
+    model.runThrough(3);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, 1);
+    model.rule(blocks, 1, LONG);
+    model.rule(networks, 1, LONG);
+    int first = (int) (blocks.firstEpoch() - networks.firstEpoch());
+    assertThat(first).isGreaterThan(4);
+    model.runThrough(first);
+    assertThat(wideRoutes())
+        .extracting(Announcement::prefix)
+        .containsExactlyInAnyOrder(prefix(CARPET), prefix("198.18.0.0/16"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Q-5804: only the present version of the query for blocks explains a flood",
+      withExceptions = AssertionError.class)
+  void aNetworkIsNotDroppedBecauseItsFloodedBlockLeftTheFilterOfTheQueryForBlocks() {
+    model.query("dst_ip", 10, 1);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, 1);
+    PlannedQuery others = model.query("dst_ip/24 WHERE dst_ip NOT IN " + CARPET, 20, 1);
+    model.rule(blocks, 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(CARPET, 200, 0, 0, EVER);
+    model.runThrough(3);
+    model.moveFilter(others, blocks);
+    assertOnlyTheCarpetIsDropped(0, 12);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Q-5808: a last answer that is no longer kept counts as no flood",
+      withExceptions = AssertionError.class)
+  void aNetworkIsNotDroppedWhenTheCancelledQueryForItsBlocksPassesItsRetention() {
+    model.retentionMs = 60_000;
+    model.revisableEpochs = 2;
+    model.query("dst_ip", 10, 1);
+    PlannedQuery blocks = model.query("dst_ip/24", 20, 1);
+    model.rule(blocks, 1, LONG);
+    model.rule(model.query("dst_ip/16", 40, 1), 1, LONG);
+    model.flood(CARPET, 200, 0, 0, EVER);
+    model.runThrough(3);
+    model.cancel(blocks);
+    assertOnlyTheCarpetIsDropped(0, 40);
   }
 
   /** The block's flood is below its threshold, or listed and too small for a route of its own. */

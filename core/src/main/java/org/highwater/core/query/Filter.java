@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -144,6 +145,24 @@ public record Filter(
     return not.lists().isEmpty()
         ? lists
         : Stream.concat(lists.stream(), not.lists().stream()).toList();
+  }
+
+  /** Whether their sources or numbers show that no record passes both. Lists are not looked up. */
+  public boolean excludes(Filter other) {
+    return areApart(srcIp, other.srcIp, (one, two) -> one.covers(two) || two.covers(one))
+        || Field.NUMBERS.stream()
+            .anyMatch(
+                field ->
+                    areApart(
+                        numbers(field),
+                        other.numbers(field),
+                        (one, two) -> one.contains(two.low()) || two.contains(one.low())));
+  }
+
+  private static <T> boolean areApart(List<T> some, List<T> others, BiPredicate<T, T> overlap) {
+    return !some.isEmpty()
+        && !others.isEmpty()
+        && some.stream().noneMatch(one -> others.stream().anyMatch(two -> overlap.test(one, two)));
   }
 
   /** Whether any traffic of this switch can pass. */
