@@ -224,3 +224,4 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Owed reports and the handover, tested by a second model](testing-owed-reports-and-the-handover.md)
 - [Recorded kestrel with a dead switch and a lagging one](an-unhealthy-kestrel.md)
 - [Three testers on open epochs, routes and the upgrade](testing-open-epochs-routes-and-the-upgrade.md)
+- [Storms and a backlog at full size, after the fixes to envelopes and backlogs](storms-and-a-backlog-after-the-envelopes-fixes.md)
